@@ -17,3 +17,17 @@ These options were compared by reasoning and by the five losses of `test_own_sta
 computes the loss itself, unless the count or its CTC targets change. The first version skipped the trial if the probed examples had labels of one length; it now masks one label.
 
 The same mask gives a model its own padding token, and returns the `ignore_index` with which a collate function has padded.
+
+## Extra inputs
+
+The default collator padded every extra input with 0 ([1060](bugs/1060-extra-inputs-padded-with-zero.md)). The same trial now covers each integer input (with -100) and each
+boolean one that starts with False (with True). It has two more counts. Gradients are counted by value and not by vector, because two label arrays may score slices of one
+output. A mask that a stage applies changes no gradient of the outputs, so the trial also changes the padded features and counts the outputs that follow, in evaluation mode.
+
+| Option | Why not |
+|---|---|
+| By name or by value | `completion_mask` and `ignore_mask` may hold the same values. |
+| Equal losses with and without padding | A convolution or BatchNorm breaks the equality under either value, and a new classifier's loss hardly depends on its input. |
+| A trial of each array alone | If two label arrays score the same outputs, neither lowers a count. So arrays are removed from the set of all that raise no count. |
+
+These were compared by reasoning, and the chosen one by the nine programs of `test_extra_input_padding.py`.

@@ -459,6 +459,10 @@ class RareCounter(nn.Linear):
         return super().forward(values)
 
 
+def create_linear_stages():
+    return [nn.Linear(FEATURE_COUNT, FEATURE_COUNT), nn.Linear(FEATURE_COUNT, CLASS_COUNT)]
+
+
 class CountingLoss(nn.Module):
     def __init__(self):
         super().__init__()
@@ -475,6 +479,9 @@ class CountingLoss(nn.Module):
     [
         (lambda: [RareCounter()], True),
         (lambda: Pipeline([nn.Linear(FEATURE_COUNT, CLASS_COUNT)], loss=CountingLoss()), True),
+        (lambda: Pipeline(create_linear_stages(), create_head=lambda _: RareCounter()), True),
+        (lambda: Pipeline(create_linear_stages(), create_head=lambda _: nn.Linear(FEATURE_COUNT, CLASS_COUNT)), False),
+        (create_linear_stages, False),
         (lambda: [nn.Sequential(nn.BatchNorm1d(FEATURE_COUNT), nn.Linear(FEATURE_COUNT, CLASS_COUNT))], False),
     ],
 )

@@ -72,8 +72,9 @@ class PytorchModel:
         self.stage_count = model.stages or len(pipeline.stages)
         if isinstance(dataset, FactoryDataset):
             dataset.keeps_labels = takes_batch(pipeline.loss)
-            if self._is_validated and builder.chain.masks_label_padding:
-                dataset.padding_values["labels"] = IGNORED_LABEL
+            if self._is_validated:
+                dataset.padding_values |= builder.chain.extra_padding
+                dataset.padding_values |= {"labels": IGNORED_LABEL} if builder.chain.masks_label_padding else {}
         self._devices = _select_devices(model.device, self.stage_count)
         self._has_own_loss, self._average_decay = has_own_loss(pipeline), pipeline.average_decay
         self._has_summed_loss = is_summed_loss(pipeline.loss)

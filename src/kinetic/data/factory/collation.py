@@ -101,10 +101,13 @@ def _stack_padded(arrays: Sequence[NDArray[Any]], axis: int | None = 0, padding:
 
 
 def _pad_field(name: str, arrays: Sequence[NDArray[Any]], axis: int | None = 0) -> dict[str, Any]:
-    """Return the stacked arrays, and the mask of their padding if that may need another value than 0."""
+    """Return the stacked arrays, and the mask of their padding if that may need another value than 0.
+
+    An extra input has its mask even without padding, which shows that Kinetic pads it.
+    """
     stacked = _stack_padded(arrays, axis)
-    has_own_value = stacked.dtype.kind == "i" if name in _REQUIRED_FIELDS else is_padding_mask(name, stacked)
-    if not has_own_value or all(item.shape == stacked.shape[1:] for item in arrays):
+    is_unpadded = name in _REQUIRED_FIELDS and all(item.shape == stacked.shape[1:] for item in arrays)
+    if stacked.dtype.kind == "f" or stacked.ndim < 2 or is_unpadded:
         return {name: stacked}
     mask = ~_stack_padded([np.ones_like(item, bool) for item in arrays], axis)
     return {name: stacked, _PADDING_PREFIX + name: mask}
@@ -256,7 +259,8 @@ def convert_collated(result: Any, tokenizer: Tokenizer | None, *, is_time_last: 
                 extras[key] = array
     batch = Batch(features, arrays["labels"], arrays.get("lengths"), arrays.get("label_lengths"))
     batch = replace(batch, padding_masks=padding_masks, partial_keys=partial_keys, has_left_padding=has_left_padding)
-    batch = replace(batch, padding_values=dict.fromkeys(padding_masks.keys() & extras.keys(), True))
+    padded_keys = padding_masks.keys() & extras.keys()
+    batch = replace(batch, padding_values={key: True for key in padded_keys if is_padding_mask(key, extras[key])})
     return replace(batch, extras=extras, time_axis=features.ndim - 1 if is_time_last else 1), others.keys() - extras
 
 

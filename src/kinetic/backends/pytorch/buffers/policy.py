@@ -30,7 +30,9 @@ class BufferPolicy:
     is_sequential: bool  # whether one replica makes all passes of a stage, which then need no rules
     microbatch_count: int
     rules: dict[str, BufferRule]
-    has_sequential_changes: bool = False  # whether a stage has a buffer that a pass could change without a rule
+    has_sequential_changes: bool = (
+        False  # whether a stage or a head has a buffer that a pass could change without a rule
+    )
 
     def add_rules(self, state: FixedState, functions: Sequence[TrialFunction], values: Tensors) -> None:
         """Measure the rules of the buffers that `functions` change, starting from `values`."""
@@ -57,15 +59,17 @@ class BufferPolicy:
         initializations = tuple((float(get_values(index)[counter_name].item()), name) for index, name in found)
         self.rules[counter_name] = replace(self.rules[counter_name], initializations=initializations)
 
+    def record_sequential_buffers(self, state: FixedState) -> None:
+        """No sample can show that a sole replica's passes never change a buffer, so any of them may."""
+        if self.is_sequential:
+            self.has_sequential_changes |= any(not name.endswith(EXTRA_STATE_NAME) for name in state.read_buffers())
+
     def add_stage_rules(
         self, pipeline: Pipeline, stage: int, state: FixedState, runs: list[tuple[Batch, DryRun]], device: torch.device
     ) -> None:
-        """Measure the rules of a stage on the batches of the dry run.
-
-        A sole replica needs none. No sample can show that its passes never change a buffer, so any of them may.
-        """
+        """Measure the rules of a stage on the batches of the dry run. A sole replica needs none."""
+        self.record_sequential_buffers(state)
         if self.is_sequential:
-            self.has_sequential_changes |= any(not name.endswith(EXTRA_STATE_NAME) for name in state.read_buffers())
             return
         module = pipeline.stages[stage]
         generators = find_module_generators(module)

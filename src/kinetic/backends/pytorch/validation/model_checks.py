@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from torch import nn
 
 from kinetic.backends.probe_record import decode_any_probes, decode_probes, encode_probes
+from kinetic.backends.pytorch.buffers.policy import BufferPolicy
 from kinetic.backends.pytorch.buffers.saved_tensors import FixedState
 from kinetic.backends.pytorch.building.builder import PipelineBuilder
 from kinetic.backends.pytorch.building.cached_modules import list_stateful_layers
@@ -27,7 +28,7 @@ from kinetic.backends.pytorch.heads.selection import Head
 from kinetic.backends.pytorch.losses.batch_functions import takes_batch, takes_model
 from kinetic.backends.pytorch.losses.checks import check_loss
 from kinetic.backends.pytorch.losses.constant_loss import measure_constant_loss
-from kinetic.backends.pytorch.losses.label_padding import is_zero_padding_scored
+from kinetic.backends.pytorch.losses.label_padding import select_padding_values
 from kinetic.backends.pytorch.losses.reference_rows import DenominatorMeter
 from kinetic.backends.pytorch.losses.sums import Loss, collect_loss_modules
 from kinetic.backends.pytorch.losses.target_layouts import resolve_target_layout
@@ -52,7 +53,7 @@ from kinetic.backends.pytorch.validation.state_checks import StateChecker, list_
 from kinetic.backends.signature import encode_signatures
 from kinetic.data.factory.dataset import FactoryDataset
 from kinetic.errors import ConfigError
-from kinetic.interfaces import IGNORED_LABEL, Batch, ModelProfile
+from kinetic.interfaces import Batch, ModelProfile
 from kinetic.job.user_process import count_threads
 from kinetic.learning.optimizer import estimate_state_bytes
 
@@ -100,14 +101,15 @@ class ModelValidator:
             raise ConfigError(f"{builder.model.factory} returned a model without trainable parameters")
         with seed_generators(training.seed, CPU), borrow_module(collect_loss_modules(pipeline), devices[-1]):
             prepared_runs = self._check_loss(pipeline, batches, runs)
-            if self._mask_scored_padding(pipeline):
+            if self._select_padding(pipeline):
                 batches = {ids: self._dataset.read_microbatches(ids) for ids in batches}
                 prepared_runs = self._check_loss(pipeline, batches, runs := self._run_batches(pipeline, batches))
-                builder.update_chain(masks_label_padding=True)
+            self._record_padding()
             if is_trained:
                 return
+            policy = builder.create_buffer_policy({})
             with limit_threads(self._thread_count):
-                head_sizes = self._check_heads(pipeline, prepared_runs)
+                head_sizes = self._check_heads(pipeline, prepared_runs, policy)
                 if training.global_clip_norm:
                     loss = Loss(pipeline, builder.chain)
                     norms = measure_gradient_norms(pipeline, loss, batches[range(1)], prepared_runs[0], devices)
@@ -119,7 +121,7 @@ class ModelValidator:
             require_linear_hooks(get_unsplit_model(pipeline))
         with limit_threads(self._thread_count):
             samples = list(zip(batches.values(), runs, strict=True))
-            self._measure_buffer_rules(pipeline, samples)
+            self._measure_buffer_rules(pipeline, samples, policy)
             builder.update_chain(recomputed_stages=list_recomputed_stages(pipeline, samples, devices))
             if pipeline.verify_passes:
                 self._state_checker = StateChecker(batches[range(1)], prepared_runs[0], builder.chain, devices)
@@ -132,17 +134,24 @@ class ModelValidator:
                 if has_hooks:
                     self._state_checker.require_same_passes(pipeline, "a step hook of Pipeline.create_optimizer")
 
-    def _mask_scored_padding(self, pipeline: Pipeline) -> bool:
-        """Pad the labels with -100 if the loss would score a 0, and return whether that is so."""
-        dataset = self._dataset
-        if not (isinstance(dataset, FactoryDataset) and callable(pipeline.loss) and dataset.pads_labels):
+    def _select_padding(self, pipeline: Pipeline) -> bool:
+        """Select other padding for the arrays whose 0 would affect the model, and return whether there are any."""
+        if not isinstance(dataset := self._dataset, FactoryDataset):
             return False
-        if "labels" in dataset.padding_values:
-            self._builder.update_chain(masks_label_padding=True)
-            return False
-        is_scored = is_zero_padding_scored(pipeline, self._builder.chain, dataset.read_padded_probe())
-        dataset.padding_values |= {"labels": IGNORED_LABEL} if is_scored else {}
-        return is_scored
+        batch = dataclasses.replace(
+            probe := dataset.read_padded_probe(), padding_values={**dataset.padding_values, **probe.padding_values}
+        )
+        values = select_padding_values(pipeline, self._builder.chain, batch, pads_labels=dataset.pads_labels)
+        dataset.padding_values |= values
+        return bool(values)
+
+    def _record_padding(self) -> None:
+        if isinstance(self._dataset, FactoryDataset):
+            values = self._dataset.padding_values
+            self._builder.update_chain(
+                masks_label_padding="labels" in values and self._dataset.pads_labels,
+                extra_padding={name: values[name] for name in values.keys() - {"features", "labels"}},
+            )
 
     def _run_batches(self, pipeline: Pipeline, batches: dict[range, Batch]) -> list[DryRun]:
         with limit_threads(self._thread_count):
@@ -246,11 +255,13 @@ class ModelValidator:
             )
         return runs
 
-    def _check_heads(self, pipeline: Pipeline, runs: list[DryRun]) -> list[int]:
+    def _check_heads(self, pipeline: Pipeline, runs: list[DryRun], policy: BufferPolicy) -> list[int]:
         """Run each head once and record the signatures. Return the heads' parameter counts."""
         builder, names, signatures, head_sizes = self._builder, self._builder.name_tensors(pipeline), [], []
         for stage, module in enumerate(pipeline.stages):
             head = self._check_head(pipeline, stage, runs)
+            if head:
+                policy.record_sequential_buffers(head.fixed_state)
             head_sizes.append(head.layout.size if head else 0)
             previous_names = [name for item in builder.signatures[stage : stage + 1] for name in item.optimizers]
             signatures.append(replace(create_signature(module, names[stage], head), optimizers=previous_names))
@@ -265,8 +276,7 @@ class ModelValidator:
                 head.check_sample(move_outputs(outputs[stage], self._devices[stage]), targets)
             return head
 
-    def _measure_buffer_rules(self, pipeline: Pipeline, runs: list[tuple[Batch, DryRun]]) -> None:
-        policy = self._builder.create_buffer_policy({})
+    def _measure_buffer_rules(self, pipeline: Pipeline, runs: list[tuple[Batch, DryRun]], policy: BufferPolicy) -> None:
         for stage, names in enumerate(self._builder.name_tensors(pipeline)):
             with report_user_errors(f"stage {stage}"):
                 state = FixedState(pipeline.stages[stage], names)

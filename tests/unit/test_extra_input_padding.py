@@ -1,0 +1,115 @@
+"""Without a collate function, each extra input gets the padding that the model ignores (bug 1060)."""
+
+from functools import partial
+
+import pytest
+import torch
+from torch import nn
+from torch.nn import functional
+from torch.nn.utils.rnn import pad_sequence
+
+from kinetic.backends.pytorch.passes.boundary import convert_batch
+from kinetic.backends.pytorch.passes.seeding import CPU
+from kinetic.data import Corpus
+from kinetic.pytorch import Pipeline
+from tests.pytorch_support import Chain
+from tests.unit.test_factory_padding import open_corpus  # noqa: F401 (a fixture)
+from tests.unit.test_pytorch_recipes import reopen_model
+
+
+class Encoder(nn.Module):
+    def __init__(self, function):
+        super().__init__()
+        self.convolution, self.norm, self.function = nn.Conv1d(2, 8, 3, padding=1), nn.BatchNorm1d(8), function
+        self.layer, self.table = nn.TransformerEncoderLayer(8, 2, 8, batch_first=True), nn.Embedding(4, 8)
+
+    def forward(self, features, extra):
+        return self.function(self, self.norm(self.convolution(features.mT)).mT, extra)
+
+
+def attend_frames(encoder, values, mask):
+    return encoder.layer(values, src_key_padding_mask=mask)
+
+
+def pool_frames(encoder, values, mask):
+    return attend_frames(encoder, values, mask)[:, 0]
+
+
+def pass_frames(encoder, values, _):
+    return values
+
+
+def compute_entropy(logits, labels):
+    return functional.cross_entropy(logits.mT, labels, reduction="sum"), (labels != -100).sum()
+
+
+def compute_two_losses(slices, outputs, batch):
+    total, count = compute_entropy(outputs[..., slices[0]], batch["labels"])
+    return total + compute_entropy(outputs[..., slices[1]], batch["extra"])[0], count
+
+
+def compute_selected_loss(select_frames, outputs, batch):
+    return compute_entropy(outputs, batch["labels"].where(select_frames(batch["extra"]), -100))
+
+
+def create_classes(time):
+    return 1 + torch.arange(time) % 3
+
+
+create_false = partial(torch.zeros, dtype=bool)
+# Each program has the extra input of a length, the function of `Encoder`, the loss and the expected padding.
+PROGRAMS = {
+    "mask_of_attention": (create_false, attend_frames, None, True),
+    "mask_of_a_pooled_model": (create_false, pool_frames, None, True),
+    "mask_of_a_loss": (create_false, pass_frames, partial(compute_selected_loss, torch.logical_not), True),
+    "mask_of_valid_frames": (
+        partial(torch.ones, dtype=bool),
+        lambda encoder, values, mask: pool_frames(encoder, values, ~mask),
+        None,
+        False,
+    ),
+    "mask_of_scored_frames": (
+        lambda time: torch.arange(time) > 1,
+        pass_frames,
+        partial(compute_selected_loss, torch.clone),
+        False,
+    ),
+    "labels_of_other_outputs": (
+        create_classes,
+        pass_frames,
+        partial(compute_two_losses, (slice(4), slice(4, 8))),
+        -100,
+    ),
+    "labels_of_the_same_outputs": (create_classes, pass_frames, partial(compute_two_losses, (slice(8),) * 2), -100),
+    "indices": (create_classes, lambda encoder, values, indices: values + encoder.table(indices), None, 0),
+    "indices_that_mark_padding": (
+        create_classes,
+        lambda encoder, values, indices: attend_frames(encoder, values, indices == 0),
+        None,
+        0,
+    ),
+}
+
+
+@pytest.mark.parametrize("name", PROGRAMS)
+def test_extra_input_gets_the_padding_that_the_model_ignores(open_corpus, name):  # noqa: F811
+    create_extra, function, loss, padding = PROGRAMS[name]
+    generator, is_pooled = torch.Generator().manual_seed(0), name in ("mask_of_a_pooled_model", "mask_of_valid_frames")
+    examples = [
+        {
+            "features": torch.randn(time, 2, generator=generator),
+            "labels": time % 4 if is_pooled else torch.arange(time) % 4,
+            "extra": create_extra(time),
+        }
+        for time in range(8, 24)
+    ]
+    open_dataset = partial(open_corpus, Corpus(examples, examples, lengths=[1] * len(examples), class_count=8))
+    dataset = open_dataset()
+    model = Chain(lambda: Pipeline([Encoder(function), nn.Linear(8, 8)], loss=loss, pass_lengths=False)).model
+    model._dataset = worker_dataset = open_dataset()
+    reopen_model(model, model.profile, is_validated=True)
+    sizes = [1] if loss else [1, 3]  # A loss of the batch refuses stacked labels of unequal length.
+    for batch in (item.read_microbatches(range(size)) for item in (dataset, worker_dataset) for size in sizes):
+        (features,), targets = convert_batch(batch, CPU, pass_lengths=False)
+        expected = pad_sequence([create_extra(time) for time in features.any(2).sum(1).tolist()], True, padding)
+        assert not features.all() and targets.extras["extra"].equal(expected)
