@@ -10,11 +10,12 @@ from msgspec.structs import replace
 
 from kinetic.job.record import encode_job, read_job
 from kinetic.job.recovery.job_copies import restore_job_record
-from kinetic.job.recovery.rollback import check_disk, has_unsuperseded_versions
+from kinetic.job.recovery.rollback import check_disk, has_unsuperseded_versions, read_roster
 from kinetic.protocol.host import CopyRequest
 from kinetic.protocol.lineage import BRANCH_COUNT, extend_lineage, get_commit_lineage
-from kinetic.protocol.records import UNCOMMITTED_TERMS_MAX, CommitId
+from kinetic.protocol.records import UNCOMMITTED_TERMS_MAX, CommitId, RecordBlock, StageState
 from kinetic.protocol.recovery.witness import StoreRollbackError
+from kinetic.protocol.version_format import encode_block
 from kinetic.storage import disk_state
 from tests.cluster.support import corrupt_file
 from tests.unit.test_directory_recovery import RunDirectory, check_returned_disk
@@ -165,3 +166,36 @@ def test_recovery_replaces_a_copy_with_an_unreadable_sector(run, monkeypatch):
     monkeypatch.setattr(disk_state, "FileIO", DamagedFile)
     assert not run.open_disk("a").create_report(0).versions
     run.assert_recovers(0, commit)
+
+
+def write_blocks(run, worker_id, commit_ids):
+    blocks = (RecordBlock(0, CommitId(*item), CommitId(*parent), StageState(), [], 1, 1) for parent, item in commit_ids)
+    run.open_disk(worker_id).append_blocks(list(map(encode_block, blocks)))
+
+
+@pytest.mark.parametrize("has_returned", [False, True])
+def test_step_records_of_a_branch_that_the_job_has_left_delay_no_recovery(run, has_returned):
+    """Bug 1021."""
+    lost, saved = fork_history(run, 2, [20, 30], 1, [21, 31, 41])
+    write_blocks(run, "c", [(lost[0].id, lost[1].id)])
+    assert not has_returned or check_returned_disk(run, "c")[0]
+    assert run.recover().is_recovered and run.read_record(0).commit.sha256 == saved.sha256
+
+
+@pytest.mark.parametrize("has_later_block", [False, True])
+def test_only_later_step_records_count_on_a_disk_from_another_recovery_of_the_same_epoch(run, has_later_block):
+    """Bug 1021. The disk has no version file that could show its branch."""
+    run.write_version(0, (1, 1), 10, "ab")
+    directory = run.get_directory("c").rename(run.path / "c")
+    assert run.recover().is_recovered
+    shutil.rmtree(run.get_directory("c"))
+    directory.rename(run.get_directory("c"))
+    roster = read_roster(run.store)
+    other_restart = replace(roster.restarts[-1], has_accepted_loss=True)
+    run.open_disk("c").write_roster(replace(roster, restarts=(other_restart,)))
+    write_blocks(run, "c", [((roster.epoch + 9, 1), (roster.epoch + 9, 2))])
+    check_returned_disk(run, "c")
+    if has_later_block:
+        write_blocks(run, "c", [((roster.epoch + 1, 1), (roster.epoch + 1, 2))])
+    expected = {0: CommitId(roster.epoch + 1, 1)} if has_later_block else {}
+    assert run.open_disk("c").create_report(0).logged_ids == expected

@@ -41,7 +41,7 @@ from kinetic.protocol.records import (
     Roster,
     StageState,
 )
-from kinetic.protocol.recovery.late_disks import has_lost_admission, select_missed_files
+from kinetic.protocol.recovery.late_disks import has_conflicting_restart, has_lost_admission, select_missed_files
 from kinetic.protocol.recovery.state import DiskReport
 from kinetic.protocol.version_format import (
     find_acknowledged_id,
@@ -177,9 +177,9 @@ class DiskReader:
         blocks = (block for index, block in enumerate(split_segment(data)) if index in selected)
         return name, _replace_blocks(data, blocks)
 
-    def read_newest_blocks(self, byte_count: int) -> Iterator[bytes]:
-        """Yield the log's blocks from its end, until they total `byte_count`."""
-        for path in reversed(self.list_segments()):
+    def read_newest_blocks(self, byte_count: int, after: str = "") -> Iterator[bytes]:
+        """Yield the blocks of the segments whose names sort after `after`, last first, up to `byte_count`."""
+        for path in reversed([path for path in self.list_segments() if path.name > after]):
             with suppress(OSError):  # The writer may have deleted it in the meantime.
                 for block in reversed(list(split_segment(path.read_bytes()))):
                     yield block
@@ -246,7 +246,8 @@ class Disk(DiskReader):
     def create_report(self, epoch: int, lists_pins: bool = False, *, reads_files: bool = True) -> DiskReport:
         """Raise the disk's epoch to `epoch`, and then list and verify its files."""
         # The records are read first, so that they name no later commit than the files.
-        logged_ids = find_logged_ids(self.read_newest_blocks(_SURVEYED_RECORD_BYTES)) if reads_files else {}
+        blocks = self.read_newest_blocks(_SURVEYED_RECORD_BYTES, self.state_file.state.excluded_segment)
+        logged_ids = find_logged_ids(blocks) if reads_files else {}
         with self._epoch_lock:
             state, file_ids = self.state_file.raise_epoch(epoch), self.list_version_ids()
         versions = read_newest_versions(file_ids, self.get_version_path) if reads_files else []
@@ -287,7 +288,10 @@ class Disk(DiskReader):
 
         `roster` shows them only until this disk takes part in the job again.
         """
-        for stage, commit_id in self.list_missed_files(roster, records):  # The newest may be the proof, so it is last.
+        file_ids = self.list_missed_files(roster, records)
+        if file_ids or has_conflicting_restart(self.state_file.state.roster, roster):
+            self._exclude_log_from_reports()
+        for stage, commit_id in file_ids:  # The newest may be the proof, so it is last.
             path = self.get_version_path(stage, commit_id)
             create_directory(self._directory / MISSED_NAME)
             missed_path = self._directory / MISSED_NAME / f"{stage:04d}-{path.name}"
@@ -423,6 +427,15 @@ class Disk(DiskReader):
         with suppress(FileNotFoundError):
             return max(_FILE_BYTES_MIN, self.get_version_path(stage, commit_id).stat().st_size)
         return _FILE_BYTES_MIN
+
+    def _exclude_log_from_reports(self) -> None:
+        """Blocks name no branch, so the ids of a history that the job has left would look like its later commits."""
+        with self._log_lock:
+            segment, self._segment = self._segment, None
+            if segment:
+                segment.close()
+            if paths := self.list_segments():
+                self.state_file.record_excluded_segment(paths[-1].name)
 
     def _append_data(self, data: bytes, format_version: int) -> None:
         # After an error the segment may end in a partial block, so it is abandoned.

@@ -79,6 +79,10 @@ class DiskStateFile:
         with self._lock, suppress(OSError):  # A full disk must not keep its worker from the recovery.
             self._write_state(self.state.add_saved_steps(epoch, saved_steps, self._start_id if self.is_current else ""))
 
+    def record_excluded_segment(self, name: str) -> None:
+        with self._lock, suppress(OSError):  # A full disk must not keep its worker from the job.
+            self._write_state(replace(self.state, excluded_segment=name))
+
     def _read_origin_time(self) -> int:
         return self._origin_path.stat().st_ctime_ns if self._origin_path.exists() else 0
 

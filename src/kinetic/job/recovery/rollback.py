@@ -42,7 +42,7 @@ def read_roster(store: Store) -> Roster | None:
 
 def check_late_disk(disk: Disk, store: FencedStore, epoch: int, directory: Path) -> str | None:
     """Keep the versions that the job has continued without, and return a warning while `directory` has any."""
-    if (stages := list(disk.get_newest_ids())) and disk.epoch <= epoch:
+    if ((stages := list(disk.get_newest_ids())) or disk.list_segments()) and disk.epoch <= epoch:
         disk.keep_missed_versions(read_roster(store), read_commit_records(store, stages))
     return describe_missed_versions(disk, directory)
 

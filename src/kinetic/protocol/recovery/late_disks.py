@@ -52,6 +52,7 @@ def _exclude_stage(report: DiskReport, stage: int, record: CommitRecord) -> Disk
         file_ids=[key for key in report.file_ids if key[0] != stage],
         versions=[item for item in report.versions if item.stage != stage],
         pins=tuple(item for item in report.pins if item.stage != stage),
+        logged_ids={key: commit_id for key, commit_id in report.logged_ids.items() if key != stage},
     )
 
 
@@ -60,6 +61,11 @@ def has_missed_restart(own: Roster | None, stored: Roster | None) -> bool:
     if not (stored and stored.restarts):
         return False
     return not own or (own.epoch <= stored.epoch and stored.restarts[-1] not in own.restarts)
+
+
+def has_conflicting_restart(own: Roster | None, stored: Roster | None) -> bool:
+    """Return whether the disk with the roster `own` has taken part in another recovery with the store's epoch."""
+    return bool(own and stored and own.epoch == stored.epoch and has_missed_restart(own, stored))
 
 
 def has_lost_admission(worker_id: str, own: Roster | None, stored: Roster) -> bool:

@@ -54,6 +54,7 @@ class DiskState(Struct, frozen=True):
     origin_ns: int = 0  # see `DiskStateFile`
     start_id: str = ""  # see `DiskStateFile`; it is set with `saved_steps`
     ended_epoch: int = 0
+    excluded_segment: str = ""  # the log up to this segment may belong to a history that the job has left
 
     def raise_epoch(self, epoch: int) -> "DiskState":
         return replace(self, epoch=max(self.epoch, epoch))
