@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.simulation.progress import run_until
 from tests.simulation.standbys import start_cluster
 
 _RESUME_SECONDS = 10
@@ -52,4 +53,16 @@ def test_standbys_continue_a_stage_that_reaches_only_the_store(stage_count, repl
 def test_one_half_of_the_machines_continues_the_chain():
     cluster = start_job(6, 1)
     split_machines(cluster, [machine for stage in range(3) for machine in cluster.get_machines(stage)])
+    assert_saves_resume(cluster)
+
+
+@pytest.mark.parametrize("stage", [1, 5])
+def test_standbys_continue_a_stage_that_an_isolated_worker_claims_after_a_recovery(stage):
+    """Bug 1022. The recovery restarts the standbys, so none has had a sync of the stage."""
+    cluster = start_job(6, 1)
+    split_machines(cluster, cluster.get_machines(stage))
+    assert_saves_resume(cluster)
+    cluster.store.replace_server(cluster.store.records)
+    run_until(cluster, lambda: cluster.statistics["recoveries"])
+    cluster.scheduler.run_for(_RESUME_SECONDS)
     assert_saves_resume(cluster)

@@ -152,7 +152,8 @@ class Election:
             has_failed = is_suspected and is_dead and self._synced_saved_step >= 0
         else:
             has_failed = (is_suspected and (is_dead or self._is_isolated(commit_record))) or commit_record.is_vacant
-        has_failed |= is_suspected and commit_record.is_yielding and self._synced_saved_step >= 0
+        has_version = self._synced_saved_step >= 0 or bool(commit_record.commit)  # After a recovery it has had no sync.
+        has_failed |= is_suspected and commit_record.is_yielding and has_version
         is_dead |= is_suspected and commit_record.is_yielding
         if (may_claim or self.has_transferred_steps) and commit_record.term == self.offered_term:
             self._claim_next_term(commit_record, revision)
