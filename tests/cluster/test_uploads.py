@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from upath import UPath
 
 from kinetic.errors import ConfigError, FileAccessError
+from kinetic.job.access import update_control
 from kinetic.job.run import Run
 from kinetic.storage.checkpoint_format import MANIFEST_NAME, MODEL_NAME, TENSOR_FILE_NAMES, Checkpoint, _encode_manifest
 from kinetic.storage.object_storage import require_unused_prefix, upload_files
@@ -391,3 +392,22 @@ def test_links_move_on_a_store_without_if_match(proxy, create_bucket, create_mon
         monitor.add_checkpoint(count, 1 / count)
         monitor.upload_changes()
     assert bucket.read_links() == (10, 10)
+
+
+def test_replaced_monitor_names_an_upload_as_the_last_healthy_checkpoint(
+    server, create_job, cluster_settings, monkeypatch, tmp_path
+):
+    """Bug 1042. The job fails before the second monitor starts."""
+    for name, value in server.environment.items():
+        monkeypatch.setenv(name, value)
+    settings = {"model.stages": 1, "monitor.checkpoint_seconds": 0.3}
+    job, url = create_job(cluster_settings | settings, microbatch_count=4000), f"s3://{BUCKET}/{tmp_path.name}"
+    job.block_completion()
+    for index in range(2):
+        job.start_worker(f"machine-{index}")
+    first = job.start_command("monitor", job.job_file, "--output", job.directory / "first", "--upload", url)
+    wait_until(lambda: "best" in server.list_names(tmp_path.name), job.describe_state)
+    first.kill_group()
+    update_control(job.run.store, lambda control: replace(control, is_stopped=True, failure="stage 0: an error"))
+    result = run_command("monitor", job.job_file, "--output", job.directory / "second", "--upload", url)
+    assert result.returncode == 1 and "The last healthy checkpoint" in result.stderr, result.stderr

@@ -66,6 +66,7 @@ class MonitorService:
         self._is_taking_checkpoint = False
         self._observer, self._detector = Observer(run), TransitionDetector()
         self.selector = CheckpointSelector(run, config, output_directory)
+        self.import_upload: Callable[[], bool] | None = None  # see `Uploader.import_upload`
         self._early_stopping_reason: str | None = None
         self._checkpoint_age_seconds = _read_checkpoint_age(output_directory, run.job.run_id)
         publisher.require_same_directory = self.selector.output_handle.require_same_directory
@@ -189,7 +190,8 @@ class MonitorService:
         self.stop_tasks()
         control = self._run.read_control()
         self.status = replace(self.status, state="failed", reason=failure)
-        if self.selector.list_unscored() or self.selector.table.scores or self._run.job.checkpoint_path:
+        has_checkpoints = self.selector.list_unscored() or self._run.job.checkpoint_path or self.import_upload
+        if has_checkpoints or self.selector.table.scores:
             self._score_remaining()
         return self._create_error(f"the job failed at {failure.rstrip()}", is_input_failure=control.is_input_failure)
 
@@ -378,6 +380,8 @@ class MonitorService:
         self._score_start(lambda: None, None)
         for path in self.selector.list_unscored():
             self._score_checkpoint(path, lambda: None, None)
+        while self.import_upload and self.import_upload():
+            self._score_start(lambda: None, None)
 
     def _score_start(self, on_batch: Callable[[], None], thread_count: int | None) -> None:
         if not self.selector.has_current_scores:

@@ -37,6 +37,7 @@ def upload_checkpoints(path: UPath | None, service: MonitorService) -> Iterator[
         return
     prefix, closed = UploadPrefix(path, service.selector.job.run_id), threading.Event()
     uploader = Uploader(prefix, service.selector)
+    service.import_upload = uploader.import_upload
     with suppress(FileAccessError):  # Each pass repeats the claim.
         prefix.claim_prefix()
 
@@ -104,9 +105,7 @@ class Uploader:
             if (state := self._read_local_state()) == self._uploaded_state and not is_forced:
                 return True
             self._uploaded_state = None
-            self._prefix.claim_prefix()
-            if self._unranked_names is None:
-                self._read_earlier_uploads()
+            self._open_prefix()
             local = self._list_local()
             self._update_latest()
             has_import = self._import_unranked()
@@ -119,6 +118,25 @@ class Uploader:
             self._delete_old_uploads()
             self._uploaded_state = state
             return not has_import
+
+    def import_upload(self) -> bool:
+        """Download one upload that has no score, and return whether one awaits its evaluation.
+
+        A verdict needs those scores, but is given without them if the storage fails.
+        """
+        try:
+            with self._lock, convert_storage_errors(f"download the checkpoints of {self._prefix.path}"):
+                self._read_local_state()
+                self._open_prefix()
+                return self._import_unranked()
+        except KineticError as error:
+            logger.warning("Uploaded checkpoints were not evaluated: %s", error)
+            return False
+
+    def _open_prefix(self) -> None:
+        self._prefix.claim_prefix()
+        if self._unranked_names is None:
+            self._read_earlier_uploads()
 
     def _read_local_state(self) -> object:
         local, table = self._list_local(), self._selector.table
