@@ -86,7 +86,7 @@ def test_all_machines_leave_without_waiting_for_each_other_and_get_their_slots_b
         request.getfixturevalue("without_standbys")
     job = create_job(cluster_settings | THROTTLED | {"model.stages": 2})
     machines = [job.start_worker(name) for name in "abcd"]
-    expected = wait_for_own_members(job)
+    expected, workers = wait_for_own_members(job), job.run.read_workers()
     for machine in machines:
         machine.process.terminate()
     for machine in machines:
@@ -94,7 +94,10 @@ def test_all_machines_leave_without_waiting_for_each_other_and_get_their_slots_b
         reasons = re.findall(r"could not be moved \((.*?) of stages", output)
         assert exit_code == output.count("could not be moved") == len(reasons), job.describe_state()
         assert set(reasons) <= {"no disk that stays has the saved versions"}, job.describe_state()
-    assert any(machine.process.returncode for machine in machines)
+    kept_names = {name for name, machine in zip("abcd", machines, strict=True) if machine.process.returncode}
+    for record in job.run.read_commit_records().values():
+        holder_names = {workers[worker_id].member.host for worker_id in record.commit.locations}
+        assert holder_names & kept_names, job.describe_state()
     for name in "dcba":
         job.start_worker(name)
     job.wait_for_progress()

@@ -54,6 +54,17 @@ def remove_copy_of_pin(record):
     change.pins = (replace(change.commit, locations=change.commit.locations[:2]),)
 
 
+def add_recovered_pin(*copy_counts):
+    """Repeat the last change once for each of `copy_counts`, in a later epoch and with a pin of that many copies."""
+
+    def falsify_record(record):
+        change, poll = list_changes(record)[-1], select_events(record, events.Poll)[-1]
+        pins = [replace(change.commit, locations=change.commit.locations[:count]) for count in copy_counts]
+        poll.changes = [*poll.changes, *(replace(change, pins=(pin,), epoch=change.term + 1) for pin in pins)]
+
+    return falsify_record
+
+
 def set_field(event_type, name, value):
     return lambda record: setattr(select_events(record, event_type)[-1], name, value)
 
@@ -67,6 +78,8 @@ FALSIFICATIONS = [
     (show_abandoned_commit, "P1", "not an ancestor"),
     (remove_copy_of_commit, "P1", "with the copies"),
     (remove_copy_of_pin, "P1", "with the copies"),
+    (add_recovered_pin(2), "P1", "still has only the copies"),
+    (add_recovered_pin(2, 1), "P1", "with the copies"),
     (set_field(events.End, "readable_stages", [0, 1]), "P1", "no valid copy"),
     (edit_field("applied", lambda batches: batches * 2), "P1", "recorded twice"),
     (edit_field("fed_back", lambda batches: batches and [0] * len(batches)), "P2", "recorded twice"),

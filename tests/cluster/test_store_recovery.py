@@ -218,21 +218,27 @@ def resume_two_followers(workers, record):
     return sorted(worker.member.host for worker in resumed)
 
 
-def test_paused_leader_waits_for_the_machines_that_have_later_steps(create_cluster_job, etcd, tmp_path):
-    """Bug 293. The snapshot is a read of the records, since a copy of etcd's files may last long enough for a gap."""
-    job = create_cluster_job({"model.stages": 1, "cluster.replicas": 4})
+@pytest.mark.parametrize(("copies_files", "timeout_seconds"), [(False, 1), (True, 3)])
+def test_paused_leader_waits_for_the_machines_that_have_later_steps(
+    create_cluster_job, etcd, tmp_path, copies_files, timeout_seconds
+):
+    """Bug 293. A copy of etcd's files also restores revisions and leases, but may cause a gap at a timeout of 1 s."""
+    settings = {"model.stages": 1, "cluster.replicas": 4, "cluster.failure_timeout_seconds": timeout_seconds}
+    job = create_cluster_job(settings)
     machines = start_machines(job, "abcd")
     wait_for_roster(job, machines)
     workers = job.run.read_workers()
     with stop_processes([worker.pid for worker in workers.values()]):
-        snapshot = job.run.store.list_records("")
-        snapshot_record = msgspec.msgpack.decode(snapshot[get_commit_record_key(0)].value, type=CommitRecord)
+        snapshot = etcd.save_data(tmp_path / "snapshot") if copies_files else None
+        old_records = job.run.store.list_records("")
+        snapshot_record = msgspec.msgpack.decode(old_records[get_commit_record_key(0)].value, type=CommitRecord)
         late_names = resume_two_followers(workers, snapshot_record)
         saved_records = job.wait_for_commit_records(lambda records: records[0].commit.id.term > snapshot_record.term)
         kill_machines(machines, late_names)
-        etcd.replace_data(None)
-        with closing(etcd.open_store()) as store:
-            assert all(store.swap_record(key, 0, record.value) for key, record in snapshot.items())
+        etcd.replace_data(snapshot)
+        if not copies_files:
+            with closing(etcd.open_store()) as store:
+                assert all(store.swap_record(key, 0, record.value) for key, record in old_records.items())
 
     report = wait_for_risks(job)
     assert report.risks == tuple(f"failure domain {name} has a disk that has not reported" for name in late_names)
@@ -282,8 +288,12 @@ def test_cold_start_does_not_trust_old_records_in_a_running_etcd(create_cluster_
     assert_job_continues(job, saved_records)
 
 
-def test_power_failure_waits_for_the_late_holder_since_the_other_may_be_a_snapshot(create_cluster_job, etcd, tmp_path):
+@pytest.mark.parametrize("restores_step_records", [True, False])
+def test_power_failure_waits_for_the_late_holder_since_the_other_may_be_a_snapshot(
+    create_cluster_job, etcd, tmp_path, restores_step_records
+):
     """Bug 501. The files are written in place, so that their directory's times show no restore."""
+    list_files = list_saved_files if restores_step_records else list_version_files
     job = create_cluster_job({"model.stages": 1, "cluster.replicas": 3})
     machines = start_machines(job, "abc")
     wait_for_roster(job, machines)
@@ -291,13 +301,13 @@ def test_power_failure_waits_for_the_late_holder_since_the_other_may_be_a_snapsh
     with stop_processes([worker.pid for worker in workers.values()]):
         snapshot, old_commit = etcd.save_data(tmp_path / "snapshot"), job.run.read_commit_records()[0].commit
         restored_name, late_name = (workers[worker_id].member.host for worker_id in old_commit.locations[:2])
-        files = {path: path.read_bytes() for path in list_saved_files(job, restored_name)}
+        files = {path: path.read_bytes() for path in list_files(job, restored_name)}
         kill_machines(machines, machines.keys() - {restored_name, late_name})
     saved_records = job.wait_for_commit_records(
         lambda records: records[0].commit.state.step > old_commit.state.step + 20
     )
     kill_machines(machines, machines)
-    for path in list_saved_files(job, restored_name):
+    for path in list_files(job, restored_name):
         path.unlink()
     for path, data in files.items():
         path.write_bytes(data)
@@ -305,7 +315,8 @@ def test_power_failure_waits_for_the_late_holder_since_the_other_may_be_a_snapsh
 
     start_machines(job, set("abc") - {late_name})
     expected = f"failure domain {late_name} has a disk that has not reported", SNAPSHOT_RISK
-    wait_until(lambda: api.recover_run(job.job_file).risks == expected, job.describe_state)
+    risks = wait_until(lambda: (found := api.recover_run(job.job_file).risks)[:2] == expected and found)
+    assert ["the step records name a later one" in risk for risk in risks[2:]] == [True] * (not restores_step_records)
     assert expected[0] in api.get_status(job.job_file).reason
     start_machines(job, [late_name])
     assert_job_continues(job, saved_records)

@@ -7,13 +7,14 @@ from kinetic.protocol.zones import Spread
 from tests.simulation.faults import Faults
 from tests.simulation.model import Violation
 from tests.simulation.progress import run_for
+from tests.simulation.rollbacks import restore_memory_snapshot
 from tests.simulation.test_rollbacks import start_machines, start_stage
 from tests.simulation.test_store_recovery import await_commits, ignore_volume_snapshots, list_holders, stop_machines
 
 SHAPES = [(2, 2), (4, 2), (3, 3), (5, 3)]  # machines and `durable_copies`
 
 
-def start_with_one_rolled_back_holder(replica_count, copy_count):
+def start_with_one_rolled_back_holder(replica_count, copy_count, *, has_memory):
     """Return the cluster and the other holders, which are late. To the rest, this looks like a power failure."""
     cluster = start_stage(replica_count, durable_copies=copy_count)
     restored, *late_machines = holders = list_holders(cluster, 0)
@@ -22,7 +23,10 @@ def start_with_one_rolled_back_holder(replica_count, copy_count):
     run_for(cluster, 2)
     stop_machines(cluster, holders)
     restored.disk.files, restored.disk.state = files, state
-    cluster.store.replace_server(records)
+    if has_memory:  # The store looks like one that has never restarted.
+        restore_memory_snapshot(cluster, records)
+    else:
+        cluster.store.replace_server(records)
     return cluster, late_machines
 
 
@@ -33,8 +37,9 @@ def start_all_but(cluster, late_machines):
 
 
 @pytest.mark.parametrize("shape", SHAPES)
-def test_waiting_for_the_other_holders_keeps_every_saved_step(shape):
-    cluster, late_machines = start_with_one_rolled_back_holder(*shape)
+@pytest.mark.parametrize("has_memory", [False, True])
+def test_waiting_for_the_other_holders_keeps_every_saved_step(shape, has_memory):
+    cluster, late_machines = start_with_one_rolled_back_holder(*shape, has_memory=has_memory)
     start_all_but(cluster, late_machines)
     cluster.scheduler.run_for(20)
     assert all(process.epoch is None for process in cluster.get_processes())
@@ -43,11 +48,12 @@ def test_waiting_for_the_other_holders_keeps_every_saved_step(shape):
 
 
 @pytest.mark.parametrize("shape", SHAPES)
-def test_continuing_with_one_holder_loses_saved_steps(monkeypatch, shape):
+@pytest.mark.parametrize("has_memory", [False, True])
+def test_continuing_with_one_holder_loses_saved_steps(monkeypatch, shape, has_memory):
     ignore_volume_snapshots(monkeypatch)
     if shape[0] == shape[1]:  # The roster's quorum is 1, so it alone would make the recovery wait.
         monkeypatch.setattr(selection, "compute_quorum_spread", lambda *_: Spread(shape[1]))
-    cluster, late_machines = start_with_one_rolled_back_holder(*shape)
+    cluster, late_machines = start_with_one_rolled_back_holder(*shape, has_memory=has_memory)
     start_all_but(cluster, late_machines)
     with pytest.raises(Violation, match="rolled back saved step"):
         cluster.scheduler.run_for(20)
