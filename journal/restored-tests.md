@@ -177,3 +177,45 @@ It read the differences from 545ff944, ran nothing, and found seven files weaker
 
 `test_power_failure_waits_for_the_late_holder_since_the_other_may_be_a_snapshot` now rolls back the step records with the version files, as a volume's snapshot does.
 Since the fix of bug 805, the later records had revealed its rollback. Its assertions are the same.
+
+## Release 0.4.1
+
+A model that wrote none of the changes compared every removed or changed line of the tests and the audit since de1dd7b2 with its replacement,
+and checked the table above against 545ff944. Its statements hold, with the gaps below. No changed test hides lost data.
+
+| Restored | Result |
+|---|---|
+| Bug 293 with a copy of etcd's files, which has the old revisions and leases | It had been replaced by a rewrite of the records. Both pass: the copy at F = 3 s, and the rewrite at 1 s. |
+| The power failure with a rollback of the version files alone | It passes, and the step records give exactly one further reason to wait. |
+| After SIGTERM to all machines, a holder of each stage's commit exits 1 | It passes. Any one machine's exit code had been enough. |
+| `test_necessary_waits.py` with a memory snapshot | It showed only a restarted store, but most of the old tests had none. All four shapes lose steps there too without the wait. |
+| The checker's two rules for recovered pins have falsifications | Both are caught. |
+
+| As strict | Reason |
+|---|---|
+| The audit's comparison of a pin, and `list_states`, leave out the lineage | The field is new, and a block lacks it. |
+| The `xfail` test of bug 760 is gone | Its replacement passes with a tolerance of 1%, not 20%. |
+| Whitening multiplies a step's norm by 1.01, not 1.3; an exception in user code occurs twice, not once | The behaviour changed (bugs 770 and 853), and the comparisons are as exact. |
+| The simulator's disks report step records and forks | Real disks do. Outside the scenarios with forks, any fork or missed version is a violation. |
+| `Spread(3)` is planted together with a second fault | Neither loses a step alone. |
+
+| Still weaker | Result of the old condition |
+|---|---|
+| `test_an_outlier_step_is_clipped` sets `clip_ratio` | It fails: by default nothing clips an outlier (bug 820). |
+| `test_lasting_lag_loss.py`, which the table above omits | The test of 545ff944, then an `xfail`, gives 1.18 against a bound of 1.05 (1.29 in 0.4.0). Today's gives 0.99, but its reference loss has risen from 0.00146 to 0.00183 since 0.4.0, which no ratio shows. |
+| `simulation/test_rollbacks.py` and the operator in `simulation/recovery.py` | The 12 power failures that destroy two of three copies stall, and so does the cold start with three of four disks (bug 504). |
+| Both tests of `test_early_replacement.py` with one disk of two or three | Not run, since they need the same wait. The first test's stop and resume no longer precede its fault directly. |
+| Bug 293 with a copy of etcd's files at F = 1 s; a sole paused follower on real processes | Each passed once. A delay on a loaded machine makes their pause a gap, so they are not restored. |
+| `promises/check.py` lets a recovered pin start with one copy | Not run. A recovery does not copy pins. |
+
+| Promise | Change |
+|---|---|
+| Standbys with one replica | **Weaker:** any persistent buffer but BatchNorm's rules them out, even a constant (bug 832 widens 600). |
+| An optimizer's step beside its leader's pass | **Weaker:** each with a hook or a class outside `torch.optim` waits, and an own generator no longer avoids that (840 widens 398). |
+| Clipping of outliers | **Weaker:** it is off by default (820). |
+| A late disk keeps lost steps | It now also holds without a recovery, for 32 branches. The exception for a single commit is newly stated, but 0.4.0 had it too. |
+| P1 after hidden rollbacks | The same four states, now listed as bugs 501 and 720 instead of assumptions. |
+| SIGTERM with a last copy | Exit code 1, not 0 (802). |
+| An exception in user code | It fails the job only when it repeats, and an outage of the data's server pauses the job without a time limit (853). |
+| A stop in a restarted etcd | Clients act on it only once it is confirmed (812). |
+| `kinetic recover`; an etcd with users | It also exits 1 for a job without a leader (950). The operator must create an empty etcd's users again (857). |
