@@ -306,6 +306,8 @@ def test_power_failure_waits_for_the_late_holder_since_the_other_may_be_a_snapsh
     saved_records = job.wait_for_commit_records(
         lambda records: records[0].commit.state.step > old_commit.state.step + 20
     )
+    if not restores_step_records:  # Only the record of a second commit proves that the first was saved.
+        saved_records = job.wait_for_progress()
     kill_machines(machines, machines)
     for path in list_files(job, restored_name):
         path.unlink()
