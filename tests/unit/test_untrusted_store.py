@@ -11,7 +11,7 @@ from pyroaring import BitMap
 
 from kinetic import api
 from kinetic.config import load_config
-from kinetic.errors import KineticError, StoreCredentialsError, StoreUnavailableError
+from kinetic.errors import ConfigError, KineticError, StoreCredentialsError, StoreUnavailableError
 from kinetic.job import registration
 from kinetic.job.access import read_control, update_control
 from kinetic.job.checkpoints import export_checkpoint
@@ -235,3 +235,15 @@ def test_job_copy_is_written_once_a_full_disk_has_space(job, tmp_path, monkeypat
         save_job_copy(store, tmp_path)
     wait_until((tmp_path / "job.json").exists)
     assert (tmp_path / "job.json").read_bytes() == encode_job(job)
+
+
+def test_machine_joins_the_job_of_an_earlier_release_only_after_a_resume(run, monkeypatch):
+    """Bug 1023. Workers of that release may still be running."""
+    monkeypatch.setattr(registration, "call_user_code", lambda function, *args, **kwargs: function(*args, **kwargs))
+    store = run.store.unfenced
+    overwrite_record(store, JOB_KEY, encode_job(replace(run.job, format_version=5)))
+    with pytest.raises(ConfigError, match="format version 5.*`kinetic stop`.*`kinetic resume`"):
+        registration.join_job(store, run.config, [], None, [])
+    api.stop_run(run.location)
+    api.resume_run(run.location)
+    assert registration.join_job(store, run.config, [], None, []).run_id == run.job.run_id

@@ -330,6 +330,11 @@ def join_job(
         if store.swap_record(JOB_KEY, 0, encode_job(job)):
             return job
     require_same_credentials(stored, config)
+    if stored.format_version < job.format_version and not is_plan_complete(stored.plan, _read_commit_records(store)):
+        raise ConfigError(
+            f"the job has format version {stored.format_version}, so workers of an earlier release may be running. "
+            "To upgrade it, run `kinetic stop`, then `kinetic resume` with this release."
+        )
     require_same_sources(stored.source_digests, import_paths)
     differences = list_differences(stored.config, job.config)
     if changes := describe_profile_changes(stored.model_profile, job.model_profile, allows_freezing=False):
