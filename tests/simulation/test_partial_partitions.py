@@ -4,6 +4,8 @@ import pytest
 
 from tests.simulation.progress import run_until
 from tests.simulation.standbys import start_cluster
+from tests.simulation.test_rollbacks import start_machines, start_stage
+from tests.simulation.test_store_recovery import stop_machines
 
 _RESUME_SECONDS = 10
 
@@ -66,3 +68,18 @@ def test_standbys_continue_a_stage_that_an_isolated_worker_claims_after_a_recove
     run_until(cluster, lambda: cluster.statistics["recoveries"])
     cluster.scheduler.run_for(_RESUME_SECONDS)
     assert_saves_resume(cluster)
+
+
+def test_recovery_ends_although_its_first_coordinator_reaches_only_the_store():
+    """Bug 913."""
+    cluster = start_stage(5, durable_copies=3)
+    isolated, *others = cluster.machines
+    stop_machines(cluster, cluster.machines)
+    split_machines(cluster, [isolated])
+    cluster.store.replace_server(cluster.store.records)
+    start_machines(cluster, [isolated])
+    cluster.scheduler.run_for(2)
+    assert cluster.store.server.state.coordinator
+    start_machines(cluster, others)
+    cluster.scheduler.run_for(_RESUME_SECONDS)
+    assert cluster.statistics["recoveries"] == 1

@@ -68,6 +68,7 @@ _TAKEOVER_TIMEOUTS = 2  # a coordinator whose status is unchanged for this many 
 _POLL_SECONDS_PER_WORKER = 0.002  # bounds the requests of all waiting workers together
 # Each failed attempt uses up terms, so after this many they are a minute or more apart.
 _QUICK_ATTEMPT_COUNT, _SLOW_ATTEMPT_TIMEOUTS = 50, 60
+_PROBED_HOST_COUNT = 16  # bounds the requests with which a worker looks for more disks than the coordinator reaches
 _TAKEOVER_KEY = -1  # among the stages whose copies are awaited
 NO_ADDRESS = "127.0.0.1:0"  # No process listens on port 0.
 _NO_LEADER = Member("", NO_ADDRESS, "", 0)
@@ -106,6 +107,7 @@ class Coordinator:
         self._state: RecoveryState | None = None  # as this coordinator has last written it
         self._heartbeat: Procedure | None = None
         self._status_revision, self._status_changed_at = -1, math.inf
+        self._probed_at, self._reaches_domains = math.inf, False  # see `_is_coordinator_isolated`
         self._attempt_count, self._marked_revision = 0, math.inf
         self.status = RecoveryStatus()
 
@@ -209,6 +211,11 @@ class Coordinator:
                 "the store may have lost records, so this worker rebuilds it from the disks", "warning"
             )
             await self.start_recovery(state, revision, is_cold_start=state.is_cold_start and is_trusted)
+        elif await self._is_coordinator_isolated(decode_status(records, STATUS_KEY, state)):
+            self._host.log_event(
+                "the recovery's coordinator reaches too few disks, so this worker takes over", "warning"
+            )
+            await self.start_recovery(state, revision, is_cold_start=state.is_cold_start and is_trusted)
         return None
 
     def _is_coordinator_silent(self, records: Records) -> bool:
@@ -217,6 +224,21 @@ class Coordinator:
             self._status_revision, self._status_changed_at = revision, now
         poll_seconds = _POLL_SECONDS_PER_WORKER * self._plan.stage_count * self._plan.replica_count
         return now - self._status_changed_at > _TAKEOVER_TIMEOUTS * self._plan.failure_timeout_seconds + poll_seconds
+
+    async def _is_coordinator_isolated(self, status: RecoveryStatus) -> bool:
+        """Return whether this worker has twice in a row reached the failure domains that the coordinator lacks."""
+        if not status.lacks_domains:
+            self._probed_at, self._reaches_domains = math.inf, False
+            return False
+        self._probed_at = min(self._probed_at, self._host.now)
+        if self._host.now - self._probed_at <= _TAKEOVER_TIMEOUTS * self._plan.failure_timeout_seconds:
+            return False
+        addresses = list({item.host: item.address for item in await list_workers(self._host)}.values())
+        calls = {address: partial(self._host.inspect_disk, address) for address in addresses[:_PROBED_HOST_COUNT]}
+        answers: dict[str, DiskReport | None] = await gather_calls(calls)
+        had_reached, hosts = self._reaches_domains, {report.host for report in answers.values() if report}
+        self._probed_at, self._reaches_domains = self._host.now, len(hosts) >= self._plan.durable_copies
+        return had_reached and self._reaches_domains
 
     async def _publish_status(self) -> None:
         while True:
@@ -259,7 +281,9 @@ class Coordinator:
         roster = _get_stored_roster(records, stored, members)
         selection = self._select_versions(exclude_outranked_branches(list(reports.values()), stored), stored, roster)
         steps = (version.state.step if version else None for version in map(selection.versions.get, keys.values()))
-        self._set_status(RecoveryStatus(self.status.coordinator, selection.risks, selection.obstacles, tuple(steps)))
+        status = RecoveryStatus(self.status.coordinator, selection.risks, selection.obstacles, tuple(steps))
+        domain_count = len({report.host for report in reports.values()})
+        self._set_status(replace(status, lacks_domains=domain_count < self._plan.durable_copies))
         if selection.obstacles or not set(selection.risks) <= set(accepted_risks):
             return None
         terms = [record.term for record in stored.values()] + [report.epoch for report in reports.values()]

@@ -42,6 +42,7 @@ class RecoveryStatus(Struct, frozen=True):
     risks: tuple[str, ...] = ()  # why saved steps or exactness may be lost; `--accept-loss` continues despite them
     obstacles: tuple[str, ...] = ()  # reasons why it cannot continue even then
     saved_steps: tuple[int | None, ...] = ()  # from which the stages would continue; empty before the first survey
+    lacks_domains: bool = False  # the coordinator reaches fewer than `durable_copies` failure domains
 
 
 class DiskState(Struct, frozen=True):
