@@ -13,6 +13,6 @@ disk's branch also leaves out its `logged_ids` of that stage.
 
 **Rejected.** Counting only the records of copied directories: files that are deleted in place would go unnoticed again.
 
-**Limit (912).** By reading, the lost blocks count again on a disk to which a repair or an evacuation has copied them.
+**Still open (912).** The lost blocks count again on a disk to which an evacuation has copied them. `tests/known_bugs/test_recovery_limits.py` shows it.
 
 **Tests.** The two tests of step records in `tests/unit/test_missed_versions.py`. **Cost.** One more field in the file `roster`.

@@ -2,7 +2,7 @@
 
 import pytest
 
-from kinetic.protocol.lineage import extend_lineage, get_commit_lineage, select_forked_files
+from kinetic.protocol.lineage import BRANCH_COUNT, extend_lineage, get_commit_lineage, select_forked_files
 from kinetic.protocol.records import CommitId, StageState
 from tests.known_bugs.support import PromiseError, check_promise
 from tests.simulation.copies import destroy_disks
@@ -14,6 +14,8 @@ from tests.simulation.runs import finish_job, start_training
 from tests.simulation.scenario import create_cluster
 from tests.simulation.test_rollbacks import resume_on_a_memory_snapshot, start_machines, start_stage
 from tests.simulation.test_store_recovery import list_holders, read_risks, stop_machines
+from tests.unit.test_directory_recovery import RunDirectory, check_returned_disk
+from tests.unit.test_missed_versions import fork_history, write_blocks
 
 
 @pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 720: a short pause is no gap")
@@ -49,6 +51,27 @@ def test_late_disk_keeps_a_single_lost_commit():
     saved = extend_lineage(get_commit_lineage(None), CommitId(1, 1), "first")
     lost, other = (extend_lineage(saved, CommitId(term, 1), f"term {term}") for term in (2, 3))
     check_promise(select_forked_files({lost.id: StageState(lineage=lost)}, other), "the disk may delete the version")
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 720: a version names only its newest branches")
+def test_late_disk_keeps_lost_commits_after_any_number_of_branches():
+    saved = extend_lineage(get_commit_lineage(None), CommitId(1, 1), "first")
+    lost = extend_lineage(extend_lineage(saved, CommitId(2, 1), "lost"), CommitId(2, 2), None)
+    files = {lost.id: StageState(lineage=lost)}
+    saved = extend_lineage(saved, CommitId(3, 1), "term 3")
+    assert select_forked_files(files, saved)
+    for term in range(4, 4 + BRANCH_COUNT):
+        saved = extend_lineage(saved, CommitId(term, 1), f"term {term}")
+    check_promise(select_forked_files(files, saved), "the disk may delete the versions")
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 912: a step record block names no branch")
+def test_copied_step_records_of_a_branch_that_the_job_has_left_delay_no_recovery(tmp_path):
+    lost, _ = fork_history(run := RunDirectory(tmp_path), 2, [20, 30], 1, [21, 31, 41])
+    write_blocks(run, "c", [(lost[0].id, lost[1].id)])
+    assert check_returned_disk(run, "c")[0]
+    run.open_disk("d").append_blocks(list(run.open_disk("c").read_newest_blocks(1 << 20)))  # as an evacuation does
+    check_promise((report := run.recover()).is_recovered, report.describe_state())
 
 
 @pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 500: a roster without a quorum admits no disk")
