@@ -242,7 +242,7 @@ def test_machine_joins_the_job_of_an_earlier_release_only_after_a_resume(run, mo
     monkeypatch.setattr(registration, "call_user_code", lambda function, *args, **kwargs: function(*args, **kwargs))
     store = run.store.unfenced
     overwrite_record(store, JOB_KEY, encode_job(replace(run.job, format_version=5)))
-    with pytest.raises(ConfigError, match="format version 5.*`kinetic stop`.*`kinetic resume`"):
+    with pytest.raises(ConfigError, match=r"format version 5.*`kinetic stop`.*`kinetic resume`"):
         registration.join_job(store, run.config, [], None, [])
     api.stop_run(run.location)
     api.resume_run(run.location)
