@@ -74,7 +74,8 @@ Three healthy jobs failed, because the detector or the verdict compared losses o
 | A rare weighted class puts the mean far above the median | Compare the last sample's mean with the lowest mean | Not enough: a sample has about four positives. The final model must also be high in all but one of the eight samples before it, which are evaluated only then. |
 | | Use the lowest moving average from step 8 on | Failed a generated trace: the first averages are of a few steps, and may have no positive. Those of the first 256 steps are left out. |
 
-The detector's reference is also at least the moving average, since the common class may lose more while the mean falls.
+A median that is not far above the lowest moving average counts only if that average has risen too, since the common class may lose more while the mean falls.
+Raising the reference to that average instead hid a divergence ([1044](bugs/1044-outliers-hide-divergence.md)).
 The constants were checked on generated traces and the cases, and not tuned on the real traces above.
 The rate is that of the last stage's first parameter group, so a user's scheduler is not seen if that stage has no trained parameter.
 

@@ -234,3 +234,10 @@ def test_short_cycles_of_the_rate_hide_no_divergence(cycle_steps):
     assert observe_run(losses, rates) is None
     losses[3000:] = 2.3
     assert 3000 < observe_run(losses, rates) < 3700
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_rare_outliers_hide_no_divergence(seed):
+    losses = 0.1 + 26 * (np.random.default_rng(seed).random(len(STEPS)) < 0.05)
+    assert find_alarm_step(losses) is None
+    assert 3000 < find_alarm_step(losses + 0.86 * (STEPS >= 3000)) < 4100

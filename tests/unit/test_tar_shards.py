@@ -12,8 +12,10 @@ import pytest
 
 from kinetic.data import Corpus, SharShards, WebDatasetShards
 from kinetic.data.factory.tar.archive import read_range
+from kinetic.data.factory.tar.patterns import list_shards
 from kinetic.data.factory.tar.source import TarSource
 from kinetic.errors import ConfigError, DataError
+from tests.etcd import reserve_port
 from tests.tar_support import decode_sample, write_shard, write_shards
 from tests.unit.test_data_factory import (  # noqa: F401
     WORDS,
@@ -253,3 +255,9 @@ def test_epoch_of_small_microbatches_repeats_no_sample(open_corpus, tmp_path):  
     write_shards(tmp_path, 100, long_number=37)
     batches = read_all(open_corpus(create_corpus(tmp_path / "*.tar"), microbatch_frames=1, bucket_clips=False))
     assert sorted(list_numbers(batches)) == list(range(100))
+
+
+def test_signed_url_is_no_pattern_even_if_its_server_does_not_answer():
+    with reserve_port() as reserved:
+        url = f"http://127.0.0.1:{reserved.getsockname()[1]}/0.tar?signature=1"
+        assert list_shards([url], {})[1] == [url]

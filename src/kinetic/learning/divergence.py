@@ -101,10 +101,10 @@ class DivergenceDetector:
             self._early_loss = self._lowest_loss
         self._medians = [*self._medians[1:], median_loss]
         self._best_loss = min(self._best_loss, fmean(self._medians))
-        # If rare steps carry most of the loss, as with a weighted class, the others may rise while the mean falls.
-        self._references.record_loss(max(upper_loss, self._mean_loss))
+        self._references.record_loss(upper_loss)
         excess = median_loss - (reference := self._references.get_reference())
-        self._window.append(excess if excess > self._compute_margin(self._get_fatal_scale()) else 0.0)
+        is_high = self._is_high(median_loss, self._compute_margin(self._get_fatal_scale()))
+        self._window.append(excess if is_high else 0.0)
         if self._is_fatal and self._has_diverged():
             high_step_count = BLOCK_STEPS * sum(map(bool, self._window))
             self._clear_window()
@@ -142,8 +142,7 @@ class DivergenceDetector:
         """Return `best_loss`, and `loss_excess`, which is 0 unless the loss has stayed clearly above it."""
         if math.isinf(self._best_loss):
             return {}
-        excess = min(self._medians) - self._references.get_reference()
-        has_excess = excess > EXCESS_MARGIN_FRACTION * self._compute_margin(self._loss_scale)
+        has_excess = self._is_high(min(self._medians), EXCESS_MARGIN_FRACTION * self._compute_margin(self._loss_scale))
         return {"best_loss": self._best_loss, "loss_excess": has_excess * (fmean(self._medians) - self._best_loss)}
 
     def dump_state(self) -> NDArray[np.float64]:
@@ -168,6 +167,11 @@ class DivergenceDetector:
             self._lowest_mean_loss = min(self._lowest_mean_loss, self._mean_loss)
         is_long = step_count > AVERAGE_STEPS_MAX
         self._long_mean_loss = min(self._long_mean_loss, self._mean_loss) if is_long else self._mean_loss
+
+    def _is_high(self, median_loss: float, margin: float) -> bool:
+        """If rare steps carry most of the loss, as with a weighted class, the others may rise while the mean falls."""
+        excess, mean_rise = median_loss - self._references.get_reference(), self._mean_loss - self._long_mean_loss
+        return excess > margin and (median_loss - self._long_mean_loss > margin or mean_rise > excess / 2)
 
     def _set_scale(self, scale: float) -> None:
         self._loss_scale = min(max(scale, self._scale_range[0]), self._scale_range[1])

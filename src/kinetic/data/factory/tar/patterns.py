@@ -52,7 +52,8 @@ def _list_parameters(filesystem_class: type) -> set[str]:
 
 
 def _expand_wildcards(filesystem: Any, path: str) -> list[str]:
-    """As in a shell, a wildcard skips hidden files. `?` and `[` may also be literal, as in a signed URL."""
-    if "*" not in path and (not glob.has_magic(path) or filesystem.exists(path)):
+    """As in a shell, a wildcard skips hidden files. `?` and `[` may also be literal, and are so in an HTTP URL."""
+    is_http = path.startswith(("http://", "https://"))  # Its `exists` would report an outage as a missing file.
+    if "*" not in path and (is_http or not glob.has_magic(path) or filesystem.exists(path)):
         return [path]
     return sorted(match for match in filesystem.glob(path) if match.count("/.") <= path.count("/."))
