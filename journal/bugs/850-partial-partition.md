@@ -12,7 +12,7 @@
 - **Rejected.** A resignation: the leader's own followers would claim the term first, on the same side. Probing only the neighbours:
   both sides of a split in the middle of the chain would yield. Holding every write of the record: after a swap that has timed out, a
   heartbeat with the confirmed record could undo a commit.
-- **Test.** `tests/simulation/test_partial_partitions.py`; all nine cases fail without the fix. On real workers, with other load on
+- **Test.** `tests/simulation/test_partial_partitions.py`; its first nine cases fail without the fix. On real workers, with other load on
   their cores, the longest gap between saves was 2 s in `partial_partition_stall` and 3 s with `--whole-stage`, once each.
 - **Cost.** A commit that replaces a holder waits for one read of the store and one round of probes, and for about 0.7 F if most of the
   compared stages have failed. A smaller side that nobody can replace saves nothing for about 5 F. The commit record has one more field.
