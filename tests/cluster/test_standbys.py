@@ -19,7 +19,7 @@ class Layer(nn.Linear):
     def __init__(self, *sizes, counts_passes):
         super().__init__(*sizes)
         self.counts_passes = counts_passes
-        self.register_buffer("count", torch.zeros(()))
+        self.register_buffer("count", torch.zeros(()), persistent=counts_passes)
 
     def forward(self, values):
         self.count += self.training and self.counts_passes
