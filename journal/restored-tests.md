@@ -219,3 +219,10 @@ and checked the table above against 545ff944. Its statements hold, with the gaps
 | An exception in user code | It fails the job only when it repeats, and an outage of the data's server pauses the job without a time limit (853). |
 | A stop in a restarted etcd | Clients act on it only once it is confirmed (812). |
 | `kinetic recover`; an etcd with users | It also exits 1 for a job without a leader (950). The operator must create an empty etcd's users again (857). |
+
+A model that wrote none of the changes also checked the changed test lines since 37187828. Apart from these two tests, only imports changed.
+
+| Test | Verdict |
+|---|---|
+| The `count` buffer in `cluster/test_standbys.py` | The old test was right for 0.4.0, but expects what the fix of bug 832 withdraws. The assertions are the same, and the model is **weaker**: it no longer shows standbys beside a persistent buffer whose value is constant (bug 600). |
+| The accuracy in `cluster/test_changed_jobs.py` | The old test was wrong. A checkpoint before microbatch 250 gives 2 epochs, and then 0.4.0 fails too: 0.645 and 0.695, against 0.68 to 0.71 in four runs of 0.4.1. CI's 0.675 fits that. With 3 epochs, 0.4.0 gives 0.815 to 0.855 and 0.4.1 gives 0.825; with 6, 0.945 and 0.95. (Both 2-epoch runs of 0.4.0, and two of 0.4.1, had `max_unsaved_steps = 4` in the first job, for an early checkpoint.) The new bound is **weaker**: 4 epochs already give 0.93, so a restore that lost the weights, with 5 epochs left, would probably pass, where the 2 epochs left in the old test would probably have failed. That fault was not injected. The assertions on IDs and counters are the same. |
