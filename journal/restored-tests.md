@@ -226,3 +226,5 @@ A model that wrote none of the changes also checked the changed test lines since
 |---|---|
 | The `count` buffer in `cluster/test_standbys.py` | The old test was right for 0.4.0, but expects what the fix of bug 832 withdraws. The assertions are the same, and the model is **weaker**: it no longer shows standbys beside a persistent buffer whose value is constant (bug 600). |
 | The accuracy in `cluster/test_changed_jobs.py` | The old test was wrong. A checkpoint before microbatch 250 gives 2 epochs, and then 0.4.0 fails too: 0.645 and 0.695, against 0.68 to 0.71 in four runs of 0.4.1. CI's 0.675 fits that. With 3 epochs, 0.4.0 gives 0.815 to 0.855 and 0.4.1 gives 0.825; with 6, 0.945 and 0.95. (Both 2-epoch runs of 0.4.0, and two of 0.4.1, had `max_unsaved_steps = 4` in the first job, for an early checkpoint.) The new bound is **weaker**: 4 epochs already give 0.93, so a restore that lost the weights, with 5 epochs left, would probably pass, where the 2 epochs left in the old test would probably have failed. That fault was not injected. The assertions on IDs and counters are the same. |
+
+After that review, the accuracy's test has at least 4 epochs and a bound of 0.88, which 3 epochs did not reach with 0.4.1. Eight runs gave 0.92 to 0.935.

@@ -56,7 +56,7 @@ def test_pytorch_model_continues_with_other_stages(create_job, tmp_path):
     (first_job.directory / "model.py").write_text(MODEL)
     checkpoint = Checkpoint(export_undrained_checkpoint(first_job))
 
-    epoch_count = max(count_epochs(checkpoint), 6)  # The accuracy must not depend on when the checkpoint was taken.
+    epoch_count = max(count_epochs(checkpoint), 4)  # The accuracy must not depend on when the checkpoint was taken.
     settings |= {"training.epochs": epoch_count, "data.microbatch_frames": 24, "model.stages": 3}
     job = create_job(settings, None)
     (job.directory / "model.py").write_text(MODEL)
@@ -70,4 +70,4 @@ def test_pytorch_model_continues_with_other_stages(create_job, tmp_path):
             final.get_stage(stage)[1]["optimizer/counts"].min() > len(ids) / 4 + 1
         )  # It includes the first run's steps.
     assert [final.parameters[f"{index}.1.num_batches_tracked"] for index in (1, 2, 3)] == [count] * 3
-    assert api.evaluate_checkpoint(final.directory)["accuracy"] > 0.9
+    assert api.evaluate_checkpoint(final.directory)["accuracy"] > 0.88
