@@ -66,7 +66,7 @@ Three healthy jobs failed, because the detector or the verdict compared losses o
 | The loss rises when the rate does | Clear the lowest loss at a restore, or whenever the rate rises | Rejected: a jump to a diverging rate is such a rise, and would become the new reference. |
 | | A lowest loss for each rate, in 32 levels of 19% | Chosen. A block is compared with the lowest loss at its rate or a higher one. A run whose rate only falls is judged as before. |
 | The loss follows a rising rate with a delay | Record a block at its own rate | The first blocks after a restart then set a low reference for the high rate. A block is recorded at the lowest recent rate, which recovers in ten blocks. |
-| A rate above all earlier ones has no reference | Scale the reference with the rate | Alone, that hides a jump by 10 or more. It is capped at a tenth of the way to a constant prediction's loss. The verdict grants no such allowance. |
+| A rate above all earlier ones has no reference | Scale the reference with the rate | Alone, that hides a jump by 10 or more. A cap at a tenth of the way to a constant prediction's loss still hid one ([983](bugs/983-higher-rate-hides-divergence.md)), so such a rate gets the reference of the highest earlier one. |
 | States of 0.4.0 have no rates | Assume that the lowest loss of the first 256 steps was at the highest rate | Chosen. A resumed run is judged leniently for its first 320 steps. |
 | A summed CTC loss grows with the microbatch | Rescale the detector's state at a restore | Rejected: the held-out loss and the update would still depend on the microbatch. |
 | | Divide the loss and the gradient by the clips | Rejected: SGD and a fixed clipping norm would differ from plain PyTorch. |

@@ -5,6 +5,6 @@
 - **Cause:** The loss at the peak rate was compared with the lowest loss, from a rate near 0.
 - **Fix:** The detector keeps a lowest loss for each rate. The verdict uses it too, if the job ends at a rate that it has returned to.
 - **Test:** `tests/unit/test_learning_divergence.py`, from `test_loss_may_rise_with_a_returning_rate` on; `test_job_whose_loss_returns_with_its_rate_succeeds` in `tests/cluster/test_verdict.py`.
-- **Cost:** 37 more numbers in the last stage's state (format 6). At a new highest rate, a rise by a tenth of the way to a constant prediction's loss is no longer counted; the verdict still sees it.
+- **Cost:** 37 more numbers in the last stage's state (format 6).
 
 The options and the failed attempts are in [divergence.md](../divergence.md#like-with-like-bugs-824-to-826).

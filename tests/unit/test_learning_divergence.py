@@ -204,9 +204,9 @@ def test_divergence_is_detected_at_any_rate(name, first_step):
     assert first_step < observe_run(losses, rates) < first_step + 700
 
 
-@pytest.mark.parametrize(("high_loss", "has_diverged"), [(0.35, False), (0.9, True)])
+@pytest.mark.parametrize(("high_loss", "has_diverged"), [(0.14, False), (0.35, True), (0.9, True)])
 @pytest.mark.parametrize("warmup_steps", [1, 200, 2000])
-def test_loss_may_rise_a_little_at_a_new_highest_rate(warmup_steps, high_loss, has_diverged):
+def test_a_new_highest_rate_excuses_no_rise(warmup_steps, high_loss, has_diverged):
     fractions = np.clip((STEPS - 1000) / warmup_steps, 0, 1)
     alarm_step = observe_run(0.1 + (high_loss - 0.1) * fractions, 1e-4 + 0.01 * fractions)
     assert (alarm_step is not None) == has_diverged

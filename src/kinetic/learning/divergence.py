@@ -76,8 +76,10 @@ class DivergenceDetector:
         self._window = deque(values[5:][:WINDOW_BLOCKS], WINDOW_BLOCKS)  # each high block's excess, and 0 for others
         self._upper_step_count, *values = values[5 + WINDOW_BLOCKS :] or [self._step_count]
         # A state of release 0.4.0 ends here.
-        values = values or [self._lowest_mean_loss, *RateReferences.create_state(self._early_loss, self._lowest_loss)]
-        self._long_mean_loss, self._references = values[0], RateReferences(values[1:])
+        self._long_mean_loss, self._lowest_level = values[:2] or [self._lowest_mean_loss, self._lowest_loss]
+        self._references = RateReferences(
+            values[2:] or RateReferences.create_state(self._early_loss, self._lowest_loss)
+        )
 
     def observe_loss(self, mean_loss: float, row_count: float, learning_rate: float | None = None) -> None:
         """Record one step's mean loss over `row_count` rows. Raise `DivergenceError` if the run has diverged."""
@@ -87,9 +89,7 @@ class DivergenceDetector:
         self._block_losses.append(mean_loss)
         self._update_references(mean_loss)
         self._references.observe_rate(
-            1.0 if learning_rate is None else learning_rate,
-            self._get_fatal_scale(),
-            is_new_block=len(self._block_losses) == 1,
+            1.0 if learning_rate is None else learning_rate, is_new_block=len(self._block_losses) == 1
         )
         if self._step_count % BLOCK_STEPS:
             return
@@ -102,6 +102,7 @@ class DivergenceDetector:
         self._medians = [*self._medians[1:], median_loss]
         self._best_loss = min(self._best_loss, fmean(self._medians))
         self._references.record_loss(upper_loss)
+        self._lowest_level = min(self._lowest_level, max(upper_loss, self._mean_loss))
         excess = median_loss - (reference := self._references.get_reference())
         is_high = self._is_high(median_loss, self._compute_margin(self._get_fatal_scale()))
         self._window.append(excess if is_high else 0.0)
@@ -151,7 +152,7 @@ class DivergenceDetector:
         values = [self._step_count, self._early_loss, self._lowest_loss, *self._block_losses, *padding]
         values += [self._best_loss, *self._medians, self._loss_scale, self._short_upper_loss, self._recovery_count]
         values += [self._mean_loss, self._lowest_mean_loss, *self._window, self._upper_step_count]
-        return np.array([*values, self._long_mean_loss, *self._references.dump_state()])
+        return np.array([*values, self._long_mean_loss, self._lowest_level, *self._references.dump_state()])
 
     def _update_references(self, loss: float) -> None:
         """Update the values of `LossHistory` that a job of a few steps needs too."""
@@ -171,7 +172,7 @@ class DivergenceDetector:
     def _is_high(self, median_loss: float, margin: float) -> bool:
         """If rare steps carry most of the loss, as with a weighted class, the others may rise while the mean falls."""
         excess, mean_rise = median_loss - self._references.get_reference(), self._mean_loss - self._long_mean_loss
-        return excess > margin and (median_loss - self._long_mean_loss > margin or mean_rise > excess / 2)
+        return excess > margin and (median_loss - self._lowest_level > margin or mean_rise > excess / 2)
 
     def _set_scale(self, scale: float) -> None:
         self._loss_scale = min(max(scale, self._scale_range[0]), self._scale_range[1])

@@ -12,7 +12,6 @@ from collections.abc import Sequence
 LEVEL_COUNT = 32
 _LEVELS_PER_OCTAVE = 4
 _INDEX_DECAY = 0.75  # in each block; the loss takes some hundred steps to follow a rising rate
-_UNMEASURED_RISE_MAX = 0.1  # of the distance from the lowest loss to the loss scale, at a rate that is the highest yet
 
 
 class RateReferences:
@@ -42,11 +41,11 @@ class RateReferences:
         cycle = [self._previous_level, self._cycle_level, self._ended_cycle_level, self._cycle_loss]
         return [*levels, *cycle, *self._losses]
 
-    def observe_rate(self, rate: float, loss_scale: float, *, is_new_block: bool) -> None:
+    def observe_rate(self, rate: float, *, is_new_block: bool) -> None:
         index = LEVEL_COUNT - 1
         if 0 < rate < math.inf:
             if (level := math.floor(_LEVELS_PER_OCTAVE * math.log2(rate))) > self._top_level:
-                self._raise_top_level(level, loss_scale)
+                self._raise_top_level(level)
             index = min(index, int(self._top_level - level))
         elif math.isinf(self._top_level):  # a warm-up from 0
             index = 0
@@ -82,12 +81,9 @@ class RateReferences:
             self._ended_cycle_level, self._cycle_level = self._cycle_level, level
         self._previous_level, self._cycle_level = level, max(level, self._cycle_level)
 
-    def _raise_top_level(self, level: int, loss_scale: float) -> None:
-        """Noise raises a loss at most in proportion to the rate. That bound alone would hide a divergence."""
-        top_loss, lowest = self._losses[0], self._losses[-1]
-        if math.isfinite(self._top_level) and math.isfinite(top_loss):
+    def _raise_top_level(self, level: int) -> None:
+        """A rate above all earlier ones gets the reference of the highest, since it may cause a divergence."""
+        if math.isfinite(self._top_level):
             count = min(LEVEL_COUNT - 1, int(level - self._top_level))
-            limit = max(top_loss, lowest + _UNMEASURED_RISE_MAX * (loss_scale - lowest))
-            rises = [abs(top_loss) * (2 ** (index / _LEVELS_PER_OCTAVE) - 1) for index in range(count, 0, -1)]
-            self._losses[:-1] = [*(min(limit, top_loss + rise) for rise in rises), *self._losses][: LEVEL_COUNT - 1]
+            self._losses[:-1] = [*[self._losses[0]] * count, *self._losses][: LEVEL_COUNT - 1]
         self._top_level = level
