@@ -67,6 +67,15 @@ def test_the_teacher_computes_the_same_labels_in_float64(monkeypatch):
     assert len(set(labels)) > 25 and dataset.fingerprint != open_generator().fingerprint
 
 
+@pytest.mark.parametrize("frame_count", [0, 1, 50_001])
+def test_the_teacher_kernels_match_numpy(frame_count):
+    batch = teacher.generate_frames(10**11, 10**11 + frame_count, 30)
+    hidden, (*layers, output_layer) = 1024 * batch.features.astype(np.float64), teacher._build_layers(30)
+    for layer in layers:
+        hidden = np.rint(1024 * np.tanh(np.trunc(hidden @ layer).clip(-4096, 4096) / 1024))
+    assert np.array_equal(batch.labels, (hidden @ output_layer).argmax(axis=1))
+
+
 def test_job_length_is_rounded_up_to_whole_microbatches():
     assert open_generator().microbatch_count == 62_500
     assert open_generator(total_frames=65).microbatch_count == 2

@@ -160,6 +160,8 @@ def list_valid_calls():
         "decode_boundary": (matrix(), np.ones(6 * 10, np.uint8), 1, 0),
         "encode_boundary": (matrix(), np.ones(6 * 24, np.uint8), 4, 0),
         "encode_bfloat16": (vector(), bits),
+        "find_column_maxima": (matrix(), vector(), vector()),
+        "look_up_levels": (vector(), np.ones(5, np.float32), vector()),
         "gather_windows": (vector(), labels, 1, matrix()),
         "multiply_matrices": (matrix(), matrix(), matrix(), 0, matrix(), False, 1.0),
         "pack_columns": (np.ones((6, 5), np.float32), np.ones((6, 3), np.float32)),

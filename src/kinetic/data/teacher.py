@@ -11,6 +11,7 @@ from statistics import NormalDist
 import numpy as np
 from numpy.typing import NDArray
 
+from kinetic import native
 from kinetic.data.shuffle import generate_integers
 from kinetic.interfaces import Batch
 
@@ -41,8 +42,12 @@ def generate_frames(start: int, stop: int, class_count: int) -> Batch:
     for multiplier, shift in _HASH_ROUNDS:
         hashes *= np.uint64(multiplier)
         hashes ^= hashes >> np.uint64(shift)
-    inputs = hidden = _FEATURE_LEVELS.take(hashes.view(np.uint8)).reshape(-1, FEATURE_COUNT)
+    inputs = _FEATURE_LEVELS.take(hashes.view(np.uint8)).reshape(-1, FEATURE_COUNT)
+    hidden, products = inputs.copy(), np.empty_like(inputs)
     *layers, output_layer = _build_layers(class_count)
     for layer in layers:
-        hidden = _TANH_LEVELS.take((hidden @ layer).astype(np.intp) + _TANH_INPUT_MAX, mode="clip")
-    return Batch(inputs / _ACTIVATION_UNIT, (hidden @ output_layer).argmax(axis=1).astype(np.int32))
+        native.look_up_levels(np.matmul(hidden, layer, products).ravel(), _TANH_LEVELS, hidden.ravel())
+    logits, (maxima, labels) = np.empty((class_count, len(inputs)), np.float32), np.empty((2, len(inputs)), np.float32)
+    native.find_column_maxima(np.matmul(output_layer.T, hidden.T, logits), maxima, labels)
+    inputs /= _ACTIVATION_UNIT
+    return Batch(inputs, labels.astype(np.int32))

@@ -29,13 +29,14 @@ from kinetic.native import (
     matrices,
     product_kernels,
     responder,
+    teacher_kernels,
     whitening,
     whitening_kernels,
 )
 from kinetic.native.intrinsics import call_function, reshape_vector
 from kinetic.native.loader import METHOD_TABLE_NAME
 
-_SOURCES = (boundary_kernels, kernels, product_kernels, responder, whitening_kernels)
+_SOURCES = (boundary_kernels, kernels, product_kernels, responder, teacher_kernels, whitening_kernels)
 _PASSES = (  # they call the kernels
     *(dense.run_dense_pass, dense.project_features),
     *(whitening.observe_gradient, whitening.update_transforms, whitening.whiten_change, whitening.whiten_gradient),
