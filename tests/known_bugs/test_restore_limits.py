@@ -1,4 +1,4 @@
-"""Open bugs of restores, of recoveries and of long jobs."""
+"""Open bugs of restores and of recoveries."""
 
 from functools import partial
 from types import SimpleNamespace
@@ -50,13 +50,6 @@ def test_digest_detects_an_edit_of_one_large_float_target():
     edited = years + 5 * (np.arange(1000) == 777)[:, None]
     first, second = (digest_batches([partial(Batch, features, item.astype("f"))], 0) for item in (years, edited))
     check_promise(not first.is_close(second), "a target that is changed by 5 gives an equal digest")
-
-
-@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 856: each step expands the ledger's whole prefix")
-def test_size_of_a_decoded_ledger_is_independent_of_its_prefix():
-    ledgers = (decode_ids(encode_ids(BitMap(range(count)))) for count in (1 << 20, 345_600_000))
-    expected, actual = (ledger.get_statistics()["n_containers"] for ledger in ledgers)
-    check_promise(actual <= 2 * expected, f"the ledger has {actual} containers; expected about {expected}")
 
 
 @pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 570: a recovery before the first roster waits")

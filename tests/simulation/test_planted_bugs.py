@@ -11,6 +11,7 @@ from pyroaring import BitMap
 from kinetic.protocol import restore
 from kinetic.protocol.host import CopyResult
 from kinetic.protocol.invariants import InvariantError
+from kinetic.protocol.ledger import Ledger, encode_ids
 from kinetic.protocol.messages import Contribution, Forward, Kind, Refusal
 from kinetic.protocol.node import Node
 from kinetic.protocol.plan import Plan
@@ -61,17 +62,21 @@ def wrap_method(monkeypatch, owner, name, wrapper):
     monkeypatch.setattr(owner, name, lambda *arguments, **options: wrapper(original, *arguments, **options))
 
 
+def remove_batches(ledger, batches):
+    return Ledger(encode_ids(ledger.expand_ids() - BitMap(batches)))
+
+
 def skip_ledger_check(monkeypatch, kind):
     """The replicas do not consult their view of the ledger, and the leader does not refuse."""
 
     def accept(original, stepper, contribution, on_added):
         if contribution.kind == kind:
-            stepper.accepted[kind] -= BitMap(contribution.batches)
+            stepper.accepted[kind] = remove_batches(stepper.accepted[kind], contribution.batches)
         return original(stepper, contribution, on_added)
 
     def claim_batch(original, contributor, claimed_kind, attempt):
         if claimed_kind == kind:
-            contributor._accepted[kind].discard(attempt.batch)
+            contributor._accepted[kind] = remove_batches(contributor._accepted[kind], [attempt.batch])
         return original(contributor, claimed_kind, attempt)
 
     wrap_method(monkeypatch, Stepper, "accept_contribution", accept)
@@ -125,8 +130,8 @@ def delete_pinned_files(monkeypatch):
 
 def complete_before_the_ledgers_are_saved(monkeypatch):
     def finish_attempt(original, replica, attempt):
-        replica._saved_updates.add(attempt.batch)
-        replica._saved_feedback.add(attempt.batch)
+        replica._saved_updates |= BitMap([attempt.batch])
+        replica._saved_feedback |= BitMap([attempt.batch])
         original(replica, attempt)
 
     wrap_method(monkeypatch, Replica, "_finish_attempt", finish_attempt)

@@ -6,7 +6,7 @@ from typing import Literal, NamedTuple
 from msgspec import Struct, field
 from msgspec.structs import force_setattr, replace
 
-from kinetic.protocol.ledger import EMPTY_IDS, decode_ids
+from kinetic.protocol.ledger import EMPTY_IDS, Ledger
 from kinetic.protocol.zones import get_zone
 
 # The job record, version files and checkpoints carry this number. It covers all types in this module.
@@ -302,7 +302,7 @@ class CommitRecord(Struct, frozen=True):
         return next((cut for served_request, cut in self.list_requested_cuts() if served_request >= request), None)
 
     def count_saved_batches(self) -> int:
-        return len(decode_ids(self.commit.state.applied)) if self.commit else 0
+        return len(Ledger(self.commit.state.applied)) if self.commit else 0
 
     def find_pin(self, cut: int | None) -> Commit | None:
         return next((pin for pin in self.pins if pin.state.pinned_cut == cut), None)

@@ -18,7 +18,7 @@ from pyroaring import BitMap
 
 from kinetic.interfaces import StageModel
 from kinetic.protocol.context import Context, ignore_event
-from kinetic.protocol.ledger import decode_ids
+from kinetic.protocol.ledger import EMPTY_IDS, Ledger
 from kinetic.protocol.messages import Contribution, Kind, Refusal, Subscribe, Sync, Weights
 from kinetic.protocol.replica.attempt import Attempt, Version
 from kinetic.protocol.share_timer import ShareTimer
@@ -47,7 +47,7 @@ class Contributor:
         self._context, self._plan, self._host = context, context.plan, context.host
         self._take_sums = (model.take_update, model.take_interim, model.take_feedback)
         self._on_loss, self._on_weights = on_loss, on_weights
-        self._accepted = [BitMap() for _ in Kind]
+        self._accepted = [Ledger(EMPTY_IDS) for _ in Kind]
         self._claimed: list[set[int]] = [set() for _ in Kind]  # open, pending or sent, and not known to be accepted
         self._open: list[list[Attempt]] = [[] for _ in Kind]  # in the model's accumulators
         self._pending: list[_PendingSum] = []
@@ -115,7 +115,7 @@ class Contributor:
         return True
 
     def handle_sync(self, message: Sync, leader_address: str, *, needs_weights: bool) -> None:
-        ledgers, self.received_at = [decode_ids(data) for data in message.accepted], self._host.now
+        ledgers, self.received_at = [Ledger(data) for data in message.accepted], self._host.now
         self.timer.handle_sync(message)
         if message.term != self._term:
             self._start_term(message, leader_address)
@@ -125,7 +125,7 @@ class Contributor:
         step = self.version.message.step if self.version else -1
         self._is_stalled = step == self._synced_step or not self._has_new_update
         self._synced_step, self._has_new_update = step, False
-        self._settle_sums([decode_ids(message.saved_updates), *ledgers[1:]])
+        self._settle_sums([Ledger(message.saved_updates), *ledgers[1:]])
         self._release_accepted_updates()
         if not self._subscription:
             self._claimed = [self._list_held_batches(kind) for kind in Kind]
@@ -212,7 +212,7 @@ class Contributor:
                     self._host.run_pass(partial(self._take_sums[kind], is_remote=False), ignore_event)
             self._open, self._pending = [[] for _ in Kind], []
         self._term, self._leader_address, self._parent_address = message.term, leader_address, ""
-        self._accepted, self.version = [BitMap() for _ in Kind], None
+        self._accepted, self.version = [Ledger(EMPTY_IDS) for _ in Kind], None
 
     def _list_held_batches(self, kind: Kind) -> set[int]:
         pending = (item.message.batches for item in self._pending if item.message.kind == kind)
@@ -222,16 +222,14 @@ class Contributor:
         self._claimed[kind] -= set(batches) - self._list_held_batches(kind)
         self._on_loss()
 
-    def _settle_sums(self, ledgers: list[BitMap]) -> None:
-        self._pending = [
-            item for item in self._pending if not BitMap(item.message.batches) <= ledgers[item.message.kind]
-        ]
+    def _settle_sums(self, ledgers: list[Ledger]) -> None:
+        self._pending = [item for item in self._pending if not _is_counted(item, ledgers[item.message.kind])]
 
     def _release_accepted_updates(self) -> None:
         """Each has the size of the weights, and a step whose batches arrive far apart has one for each batch."""
         accepted = self._accepted[Kind.UPDATE]
         updates = [item for item in self._pending if item.message.kind == Kind.UPDATE]
-        for item in [item for item in updates if BitMap(item.message.batches) <= accepted][:-_ACCEPTED_UPDATES_MAX]:
+        for item in [item for item in updates if _is_counted(item, accepted)][:-_ACCEPTED_UPDATES_MAX]:
             self._pending.remove(item)
 
     def _is_remote(self) -> bool:
@@ -299,7 +297,7 @@ class Contributor:
             subscription.return_credit(count_bytes(message))
             self._failing_since = None
         if message.ledgers:
-            self._settle_sums(ledgers := [decode_ids(data) for data in message.ledgers])
+            self._settle_sums(ledgers := [Ledger(data) for data in message.ledgers])
             for kind, ledger in enumerate(ledgers):
                 self._accepted[kind] |= ledger
         if not self.version or message.step > self.version.message.step:
@@ -310,7 +308,7 @@ class Contributor:
 
     def _handle_refusal(self, subscription: Subscription, message: Refusal) -> None:
         kind, refused = message.kind, BitMap(message.batches)
-        self._accepted[kind] |= decode_ids(message.accepted)
+        self._accepted[kind] |= Ledger(message.accepted)
         for item in self._pending.copy():
             if (
                 item.subscription is subscription
@@ -318,7 +316,7 @@ class Contributor:
                 and BitMap(item.message.batches) <= refused
             ):
                 item.subscription = None
-                if not refused.intersect(self._accepted[kind]):  # no part is a repeat, so it would be refused again
+                if not self._accepted[kind].intersect(refused):  # no part is a repeat, so it would be refused again
                     self._pending.remove(item)
         self._send_pending_sums()
         self._release_claims(kind, refused)
@@ -340,6 +338,10 @@ class Contributor:
         for item in self._pending:
             if item.subscription is subscription:
                 item.subscription = None
+
+
+def _is_counted(item: _PendingSum, ledger: Ledger) -> bool:
+    return all(map(ledger.__contains__, item.message.batches))
 
 
 def _has_credit(subscription: Subscription, kind: Kind) -> bool:

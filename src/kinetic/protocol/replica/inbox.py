@@ -11,6 +11,7 @@ from functools import partial
 from pyroaring import BitMap
 
 from kinetic.protocol.host import Link
+from kinetic.protocol.ledger import Ledger
 from kinetic.protocol.messages import Acknowledge, Assign, Backward, Cancel, Forward, Receipt, Route
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.replica.attempt import Attempt, AttemptQueue, select_oldest_queue, skip_dropped
@@ -94,10 +95,10 @@ class SourceInbox(Inbox):
             cuts = tuple(cut for cut in message.cuts if cut in (step * step_batches, self._plan.get_step_end(step)))
             self._add_attempt(Attempt(batch, step, cuts, shares[step]))
 
-    def forget_batches(self, saved_complete: BitMap) -> None:
+    def forget_batches(self, saved_complete: Ledger) -> None:
         """A batch that was assigned twice, around a failure, needs no second attempt once the first is complete."""
-        self.complete -= saved_complete
-        for batch in BitMap(self.attempts) & saved_complete:
+        self.complete = saved_complete.select_missing(self.complete)
+        for batch in (batches := BitMap(self.attempts)) - saved_complete.select_missing(batches):
             self._drop_attempt(self.attempts.pop(batch))
 
     def return_attempt(self, attempt: Attempt) -> None:

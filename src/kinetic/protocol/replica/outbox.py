@@ -18,7 +18,7 @@ from kinetic.protocol.backlog import BacklogMeter
 from kinetic.protocol.context import Context
 from kinetic.protocol.host import Link
 from kinetic.protocol.invariants import require_equal
-from kinetic.protocol.ledger import decode_ids
+from kinetic.protocol.ledger import Ledger
 from kinetic.protocol.messages import Acknowledge, Backward, Cancel, Forward, OpenHop, Receipt, Route
 from kinetic.protocol.replica.attempt import Attempt, AttemptQueue, skip_dropped
 from kinetic.protocol.routing import Routing
@@ -239,7 +239,7 @@ class Outbox:
     def _reroute_stalled_batches(self, routing: Routing) -> None:
         """The receiver keeps its other attempts, whose replay would repeat passes at every later stage."""
         for receiver in filter(None, map(self._receivers.get, routing.stalled)):
-            accepted = decode_ids(routing.accepted)
+            accepted = Ledger(routing.accepted)
             for attempt in [item for item in receiver.attempts.values() if item.batch not in accepted]:
                 self.cancel_attempt(attempt)
                 self._on_lost(attempt)

@@ -16,12 +16,10 @@ import zlib
 from collections import Counter
 from functools import partial
 
-from pyroaring import BitMap
-
 from kinetic.interfaces import StageModel
 from kinetic.protocol.context import Context
 from kinetic.protocol.invariants import require_empty
-from kinetic.protocol.ledger import decode_ids
+from kinetic.protocol.ledger import EMPTY_IDS, Ledger
 from kinetic.protocol.messages import Backward, Kind, Route, Sync
 from kinetic.protocol.records import TAG, Pause, ReplicaReport
 from kinetic.protocol.replica.attempt import Attempt, Version
@@ -72,7 +70,7 @@ class Replica:
         self._finishing: list[Attempt] = []  # waits only for this stage's ledgers
         self.term, self._is_listed = 0, not context.member.is_standby
         self._saved_step, self._common_cut = -1, 0
-        self._saved_updates, self._saved_feedback = BitMap(), BitMap()
+        self._saved_updates, self._saved_feedback = Ledger(EMPTY_IDS), Ledger(EMPTY_IDS)
         self._has_started = self._is_leader_silent = self.is_stranded = self.has_saved_batch = False
         self._added_at = context.host.now  # the end of the last pass that added to the update
         self._reconnect_deadline = -math.inf
@@ -122,11 +120,11 @@ class Replica:
                     self._restart_attempt(attempt)
         has_new_table = self._sync is not None and message.routing.version > self._sync.routing.version
         self._sync, self._saved_step, self._is_leader_silent = message, message.saved_step, False
-        self._common_cut, saved_updates = message.common_cut, decode_ids(message.saved_updates)
+        self._common_cut, saved_updates = message.common_cut, Ledger(message.saved_updates)
         if not self.has_saved_batch:  # A replay of a batch that was saved before is no progress.
-            newly_saved = saved_updates - self._saved_updates
-            self.has_saved_batch = any(attempt.batch in newly_saved for attempt in self._attempts)
-        self._saved_updates, self._saved_feedback = saved_updates, decode_ids(message.saved_feedback)
+            saved = (attempt.batch for attempt in self._attempts if attempt.batch in saved_updates)
+            self.has_saved_batch = any(batch not in self._saved_updates for batch in saved)
+        self._saved_updates, self._saved_feedback = saved_updates, Ledger(message.saved_feedback)
         address, addresses = self._context.member.address, message.routing.addresses
         self._is_listed = address in addresses
         self._has_started |= self._context.member.is_standby and message.saved_step > 0
@@ -147,7 +145,7 @@ class Replica:
         for attempt in finishing:
             self._finish_attempt(attempt)
         if isinstance(self.inbox, SourceInbox):
-            self.inbox.forget_batches(decode_ids(message.saved_complete))
+            self.inbox.forget_batches(Ledger(message.saved_complete))
 
     def handle_leader_close(self) -> None:
         """Start no forward pass until a sync or weights arrive, since a rollback would repeat it."""

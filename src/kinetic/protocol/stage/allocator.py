@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from kinetic.protocol.context import Context
-from kinetic.protocol.ledger import contains_prefix, decode_ids, encode_ids
+from kinetic.protocol.ledger import Ledger, encode_ids
 from kinetic.protocol.messages import AllocatorState, Assign, Kind
 from kinetic.protocol.plan import ADVANCE_CUT_STEPS_MIN
 from kinetic.protocol.records import CommitRecord, Control, StageState
@@ -33,8 +33,8 @@ _HELD_CUT_TIMEOUTS = 4  # in failure timeouts; see `release_overdue_cut`
 class Allocator:
     def __init__(self, context: Context, state: StageState, stepper: Stepper, pinned_cuts: list[int]) -> None:
         self._context, self._plan, self._stepper = context, context.plan, stepper
-        self.complete = decode_ids(state.complete)
-        self._issue_limit, self._saved_count = 0, len(decode_ids(state.applied))
+        self.complete = Ledger(state.complete)
+        self._issue_limit, self._saved_count = 0, len(Ledger(state.applied))
         self._common_cut = self._history_limit = self._missed_cut = 0  # under `backprop`
         self._has_orphans = False  # some batch below the limit may have no holder
         self._served_request = self._cut_request = state.checkpoint_request
@@ -56,7 +56,7 @@ class Allocator:
 
     def add_complete(self, follower: Follower, batches: BitMap) -> None:
         self.complete |= batches
-        follower.held -= self.complete
+        follower.held = self.complete.select_missing(follower.held)
 
     def take_back_batches(self, follower: Follower, batches: BitMap | None = None) -> None:
         """Assign `batches` again, or else all that the follower holds."""
@@ -69,7 +69,7 @@ class Allocator:
             if follower.report.member.address in routing.overdue:
                 self.take_back_batches(follower)
             elif follower.report.member.address in routing.stalled:
-                self.take_back_batches(follower, follower.held - self._stepper.accepted[Kind.UPDATE])
+                self.take_back_batches(follower, self._stepper.accepted[Kind.UPDATE].select_missing(follower.held))
 
     def place_cut(self, control: Control, followers: list[Follower], pinned_cuts: list[int], *, can_save: bool) -> bool:
         """Return whether one of `pinned_cuts` serves a new request instead, which the next commit records."""
@@ -86,7 +86,7 @@ class Allocator:
         After a change of any stage's leader, that stage may have passed the cut's step. It then applies the late
         batches only with the next step. Return whether a cut is overdue, so that `records` needs every stage's.
         """
-        cut = next((cut for cut in self._announced_cuts if not contains_prefix(self.complete, cut)), 0)
+        cut = next((cut for cut in self._announced_cuts if not self.complete.contains_prefix(cut)), 0)
         if cut != self._held_cut or cut in self._stepper.cuts:
             self._held_cut, self._held_since = cut, now
         is_overdue = cut > 0 and now - self._held_since > _HELD_CUT_TIMEOUTS * self._plan.failure_timeout_seconds
@@ -115,7 +115,7 @@ class Allocator:
     def set_common_cut(self, cut: int) -> bool:
         """Return whether further batches are complete."""
         count, self._common_cut = len(self.complete), cut
-        self.complete.add_range(0, cut)
+        self.complete.add_prefix(cut)
         return len(self.complete) > count
 
     def update_history_limit(self, records: Sequence[CommitRecord]) -> None:
@@ -149,7 +149,7 @@ class Allocator:
         plan, step = self._plan, self._stepper.step_limit - 1 + (self._plan.has_overlap or self._plan.reads_ahead)
         end = plan.batch_count
         if plan.rule == "delayed":  # the sums of later steps could overtake a cut's at another stage
-            end = min([end, *(cut for cut in self._announced_cuts if not contains_prefix(self.complete, cut))])
+            end = min([end, *(cut for cut in self._announced_cuts if not self.complete.contains_prefix(cut))])
         elif plan.rule == "backprop":  # the steps that this stage has saved may be incomplete at another
             end = min(end, max(self._history_limit, self._get_newest_cut(), self._saved_count))
         is_due = min(plan.get_step_end(step), end) > self._issue_limit
@@ -160,7 +160,8 @@ class Allocator:
             return
         step += plan.window_steps - 1 if self._context.has_relays else 0
         limit = min(plan.get_step_end(step), end) if is_due else self._issue_limit
-        batches = BitMap(range(0 if self._has_orphans else self._issue_limit, limit)) - self.complete
+        start = max(self.complete.prefix_count, 0 if self._has_orphans else self._issue_limit)
+        batches = self.complete.select_missing(BitMap(range(start, limit)))
         self._issue_limit, self._has_orphans = limit, False
         for follower in followers:
             batches -= follower.held

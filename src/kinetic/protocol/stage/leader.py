@@ -481,7 +481,7 @@ class Leader:
         if self._context.stage == 0:
             self._allocator = Allocator(self._context, self._snapshot, self._stepper, self._pins.list_pinned_cuts())
             self._has_unsaved_completion = self._allocator.set_common_cut(self._writer.proposed.common_cut or 0)
-            self._has_unsaved_completion |= not self._early_complete <= self._allocator.complete
+            self._has_unsaved_completion |= bool(self._allocator.complete.select_missing(self._early_complete))
             for follower in self.followers.members:
                 self._allocator.add_complete(follower, self._early_complete)
             if transfer and transfer.allocator:

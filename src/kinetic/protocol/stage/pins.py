@@ -10,7 +10,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from kinetic.protocol.ledger import decode_ids
+from kinetic.protocol.ledger import Ledger
 from kinetic.protocol.records import Commit, CommitRecord, StageState
 
 PIN_COUNT = 2  # the newest requests whose cuts stay pinned
@@ -26,7 +26,7 @@ def add_commit(stage: int, record: CommitRecord, commit: Commit, first_record: C
         requested_cuts = record.list_requested_cuts()
         if state.checkpoint_request > (previous.checkpoint_request if previous else 0):
             requested_cuts = (*requested_cuts, (state.checkpoint_request, state.requested_cut))[-PIN_COUNT:]
-        record, fed_back = replace(record, requested_cuts=requested_cuts), decode_ids(state.fed_back)
+        record, fed_back = replace(record, requested_cuts=requested_cuts), Ledger(state.fed_back)
         needed_cuts = {cut for _, cut in requested_cuts} | {cut for cut in cuts if fed_back and cut > fed_back.max()}
         needed_cuts |= {record.sample.cut} if record.sample else set()
     elif first_record and first_record.commit:

@@ -15,7 +15,7 @@ from functools import partial
 
 from kinetic.interfaces import Tensors
 from kinetic.protocol.context import Context
-from kinetic.protocol.ledger import EMPTY_IDS, decode_ids
+from kinetic.protocol.ledger import EMPTY_IDS, Ledger
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import Commit, CommitRecord, StageState
 from kinetic.protocol.stage.loader import Loader
@@ -25,7 +25,7 @@ def find_common_cut(plan: Plan, records: Sequence[CommitRecord]) -> int | None:
     """`records` has every stage's, in order. Complete batches are not replayed, so the cut follows them."""
     if all(record.count_saved_batches() == plan.batch_count for record in records):
         return plan.batch_count
-    complete = decode_ids(records[0].commit.state.complete if records[0].commit else EMPTY_IDS)
+    complete = Ledger(records[0].commit.state.complete if records[0].commit else EMPTY_IDS)
     cuts = set.intersection(*({pin.state.pinned_cut for pin in record.pins} for record in records))
     return max((cut for cut in cuts if not complete or cut > complete.max()), default=None)
 

@@ -7,7 +7,7 @@ from itertools import accumulate
 from pyroaring import BitMap
 
 from kinetic.protocol.context import Context
-from kinetic.protocol.ledger import encode_ids
+from kinetic.protocol.ledger import Ledger, encode_ids
 from kinetic.protocol.records import LAG_SLOWDOWN, CommitRecord, ReplicaReport
 from kinetic.protocol.routing import Routing
 from kinetic.protocol.stage.divider import Divider
@@ -36,7 +36,7 @@ class Router:
         self.upstream_step_seconds = 0.0
 
     def update_routing(
-        self, followers: list[Follower], optimizer_seconds: float, accepted: BitMap | None, *, is_complete: bool
+        self, followers: list[Follower], optimizer_seconds: float, accepted: Ledger | None, *, is_complete: bool
     ) -> bool:
         """Return whether the table or `is_lagging` has changed. `accepted` is the ledger of updates, once it is loaded.
 

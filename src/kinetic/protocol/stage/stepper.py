@@ -27,7 +27,7 @@ from kinetic.interfaces import Arrival, LeadLimit, StageOptimizer
 from kinetic.protocol.backlog import BacklogLimit
 from kinetic.protocol.context import Context
 from kinetic.protocol.invariants import require_empty, require_equal
-from kinetic.protocol.ledger import contains_prefix, decode_ids, encode_ids, find_missing_id
+from kinetic.protocol.ledger import Ledger, decode_ids, encode_ids
 from kinetic.protocol.messages import Contribution, Kind, StepperState, Weights
 from kinetic.protocol.records import StageState, StepRecord
 
@@ -37,10 +37,11 @@ _OUTAGE_INTERVALS = 4  # an outage starts a failure timeout after this many usua
 _PIN_TIMEOUTS = 4  # a stalled commit may be about to succeed when a stage reaches a cut
 
 
-def decode_ledgers(state: StageState) -> list[BitMap]:
+def decode_ledgers(state: StageState) -> list[Ledger]:
     """Return the ledger of each `Kind`."""
-    fed_back = decode_ids(state.fed_back)
-    return [decode_ids(state.applied), decode_ids(state.interim) | fed_back, fed_back]
+    interim = Ledger(state.fed_back)
+    interim |= Ledger(state.interim)
+    return [Ledger(state.applied), interim, Ledger(state.fed_back)]
 
 
 class Stepper:
@@ -60,11 +61,11 @@ class Stepper:
         self.optimizer, self._publish = optimizer, publish
         self._weights_term, self.pinned_cut = state.weights_term, state.pinned_cut
         self.step, self.sequence, self.feedback_step = state.step, state.sequence, state.feedback_step
-        self.applied, self.accepted = decode_ids(state.applied), decode_ledgers(state)
+        self.applied, self.accepted = Ledger(state.applied), decode_ledgers(state)
         self.cuts: set[int] = set()  # announced and not yet reached
         self._blocked_cut, self._blocked_at = 0, math.inf
         # A late replay announces no cut. A cut is pinned only if no batch of its step is known to be one.
-        self._cut_batches = self.applied.copy()
+        self._cut_batches = decode_ids(state.applied)
         self._interim = decode_ids(state.interim)
         self.metrics: dict[str, float] = {}
         self._lead_limit = LeadLimit()  # as of the newest published weights
@@ -116,7 +117,7 @@ class Stepper:
     def step_limit(self) -> int:
         plan = self._plan
         if self.is_stale:  # in a ledger of release 0.2.0, only a later step may still have feedback to give
-            batch = find_missing_id(self.accepted[Kind.FEEDBACK], self._open_step * plan.batches_per_step)
+            batch = self.accepted[Kind.FEEDBACK].find_missing_id(self._open_step * plan.batches_per_step)
             return min(batch // plan.batches_per_step + 1, plan.step_count)
         return min(
             self._open_step + self._lead_steps, plan.step_count, *(cut // plan.batches_per_step for cut in self.cuts)
@@ -184,13 +185,13 @@ class Stepper:
         progress = (plan.first_microbatch + len(self.applied) * plan.batch_microbatches) / plan.microbatch_count
         apply_update = partial(self.optimizer.apply_update, self.step, min(progress, 1.0))
         self.step, self.sequence, self._weights_term = self.step + 1, self.sequence + 1, self._term
-        self.applied.update(batches)
+        self.applied |= BitMap(batches)
         record = StepRecord(self.step, self.sequence, batches, self.feedback_step, [], [], self._buffer_bytes)
         if self._has_predictor and self.staleness_limit < plan.max_staleness_steps:
             record.staleness_limit = self.staleness_limit
         self._records.append(record)
         self._open_batches, self._buffer_bytes, self._corrections = [], 0, None
-        is_cut = (cut := len(self.applied)) in self.cuts and contains_prefix(self.applied, cut)
+        is_cut = (cut := len(self.applied)) in self.cuts and self.applied.contains_prefix(cut)
         if is_cut and self._cut_batches.contains_range(cut - plan.batches_per_step, cut):
             self.pinned_cut = cut
         self._advance_open_step()
@@ -221,9 +222,9 @@ class Stepper:
         self._host.run_step(self.optimizer.get_notice, partial(setattr, self, "warning"))
 
     def check_invariants(self) -> None:
-        updates = self.accepted[Kind.UPDATE]
-        require_equal("batches of the open step", sorted(self._open_batches), list(updates - self.applied))
-        require_empty("batches that are applied but not accepted", self.applied - updates)
+        updates, applied = self.accepted[Kind.UPDATE].expand_ids(), self.applied.expand_ids()
+        require_equal("batches of the open step", sorted(self._open_batches), list(updates - applied))
+        require_empty("batches that are applied but not accepted", applied - updates)
 
     def _open_correction_record(self) -> StepRecord:
         if not self._corrections:
@@ -271,7 +272,7 @@ class Stepper:
         if len(accepted) in self.cuts and not can_pin:
             return False
         if end == plan.batch_count or end in self.cuts:
-            return contains_prefix(accepted, end)
+            return accepted.contains_prefix(end)
         return len(accepted) >= self._open_step * plan.batches_per_step + plan.quorum
 
     def _needs_all_feedback(self) -> bool:
@@ -287,7 +288,7 @@ class Stepper:
 
     def _advance_open_step(self) -> None:
         plan = self._plan
-        self.cuts = {cut for cut in self.cuts if not contains_prefix(self.applied, cut)}
+        self.cuts = {cut for cut in self.cuts if not self.applied.contains_prefix(cut)}
         closed_count = (len(self.applied) - plan.quorum) // plan.batches_per_step + 1
         cut_steps = (cut // plan.batches_per_step - 1 for cut in self.cuts)
         self._open_step = min(closed_count, plan.step_count - 1, *cut_steps)
