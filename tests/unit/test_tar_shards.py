@@ -250,11 +250,18 @@ def test_shar_pairs_audio_and_transcripts_as_lhotse_does(tmp_path, options, cut_
     assert len(read_in_ranges(source.shards, 512)) == len(read_in_ranges(source.shards, 10**6))
 
 
-@pytest.mark.xfail(strict=True, reason="bug 980: a range with fewer samples than microbatches repeats one")
-def test_epoch_of_small_microbatches_repeats_no_sample(open_corpus, tmp_path):  # noqa: F811
+@pytest.mark.parametrize("batch_microbatches", [1, 3])
+@pytest.mark.parametrize("earlier_sizes", [[], [(400, 3)]])
+def test_epoch_of_small_microbatches_repeats_no_sample(open_corpus, tmp_path, batch_microbatches, earlier_sizes):  # noqa: F811
     write_shards(tmp_path, 100, long_number=37)
-    batches = read_all(open_corpus(create_corpus(tmp_path / "*.tar"), microbatch_frames=1, bucket_clips=False))
-    assert sorted(list_numbers(batches)) == list(range(100))
+    corpus = create_corpus(tmp_path / "*.tar")
+    dataset = open_corpus(corpus, microbatch_frames=1, bucket_clips=False, earlier_sizes=earlier_sizes)
+    ids = range(dataset.microbatch_count)
+    batches = [
+        dataset.read_training_batch(ids[index : index + batch_microbatches]) for index in ids[::batch_microbatches]
+    ]
+    assert sorted(list_numbers(filter(None, batches))) == list(range(100))
+    assert len(list_numbers(read_all(dataset))) > 100  # with the placeholders, which the job's sample covers
 
 
 def test_signed_url_is_no_pattern_even_if_its_server_does_not_answer():

@@ -61,6 +61,12 @@ def create_mismatch_error(settings: DataSettings) -> ConfigError:
     return ConfigError(f"the data at {settings.path} differs from the data with which the job started; restore it")
 
 
+def read_training_batch(dataset: Dataset, ids: range) -> Batch | None:
+    """Return the examples that a pass trains on, or None if there are none, as in some ranges of tar shards."""
+    batch: Batch | None = getattr(dataset, "read_training_batch", dataset.read_microbatches)(ids)
+    return batch
+
+
 def summarize_batch(batch: Batch) -> _Summary:
     checksum, projections = 0, []
     for array in (batch.features, batch.labels):

@@ -14,6 +14,7 @@ import numpy as np
 
 from kinetic.backends.dense.passes import EMPTY, NO_BYTES, NO_MATRICES, Matrices, PassRunner
 from kinetic.backends.spilling import spill_array
+from kinetic.data.sample import read_training_batch
 from kinetic.errors import DataError, NonFiniteError
 from kinetic.interfaces import IGNORED_LABEL, Batch, Dataset
 from kinetic.learning.accumulator import Estimate, GradientAccumulator, Weights
@@ -151,8 +152,7 @@ class DenseStage:
             EMPTY,
         )
         if self._dataset is not None:
-            batch = select_frames(self._dataset.read_microbatches(ids))
-            if not len(batch.labels):
+            if (batch := self._read_frames(ids)) is None:
                 return b"" if self._is_last else _EMPTY_MESSAGE, saved_context
             features, payload = batch.features, self._encode_projection(views.block.input, batch)
             if not (is_backlogged or self._is_last):
@@ -229,13 +229,20 @@ class DenseStage:
             saved_context.projection, saved_context.features = b"", None
         return result
 
+    def _read_frames(self, ids: range) -> Batch | None:
+        """Return None if no frame has a label."""
+        assert self._dataset is not None
+        batch = (examples := read_training_batch(self._dataset, ids)) and select_frames(examples)
+        return batch if batch and len(batch.labels) else None
+
     def _restore_input(self, saved_context: DenseSavedContext, input_WF: Array) -> tuple[Array, memoryview]:
         """Return the features (at the first stage) and the block's input."""
         features, payload = EMPTY, saved_context.payload
         if saved_context.features is not None:
             features, payload = decode_matrix(saved_context.features, "features"), saved_context.projection
         elif self._dataset is not None:  # They are rounded as kept ones are, so that the gradient is the same.
-            batch = select_frames(self._dataset.read_microbatches(saved_context.ids))
+            batch = self._read_frames(saved_context.ids)
+            assert batch is not None
             payload = self._encode_projection(input_WF, batch)
             features = decode_matrix(encode_items(batch.features, self._wire_dtype), "features")
         return features, memoryview(payload)[_count_header_bytes(*_PAYLOAD_HEADER.unpack_from(payload)) :]

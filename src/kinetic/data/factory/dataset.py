@@ -3,7 +3,7 @@
 import hashlib
 import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from functools import cached_property, partial
@@ -248,7 +248,24 @@ class FactoryDataset(CorpusLayout):
         return self._read_examples(self._train, indices, "epoch", epoch, microbatch_id, *key)
 
     def read_microbatches(self, ids: range) -> Batch:
-        batches = [self.watch_read(item, partial(self.read_microbatch, item)) for item in ids]
+        """An empty microbatch of tar shards has a placeholder example, so that every check has an input."""
+        return self._stack_batches(ids, [self.watch_read(item, partial(self.read_microbatch, item)) for item in ids])
+
+    def read_training_batch(self, ids: range) -> Batch | None:
+        """Like `read_microbatches`, without placeholders. Return None if all of `ids` are empty."""
+        source, empty_ids = self._train.source, set()
+
+        def read_microbatch(microbatch_id: int) -> Batch:
+            batch = self.read_microbatch(microbatch_id)
+            if isinstance(source, TarSource) and source.has_placeholder:
+                empty_ids.add(microbatch_id)
+            return batch
+
+        batches = {item: self.watch_read(item, partial(read_microbatch, item)) for item in ids}
+        used_ids = [item for item in ids if item not in empty_ids]
+        return self._stack_batches(used_ids, [batches[item] for item in used_ids]) if used_ids else None
+
+    def _stack_batches(self, ids: Sequence[int], batches: list[Batch]) -> Batch:
         if self.keeps_labels and len({batch.labels.shape[1:] for batch in batches}) > 1:
             raise ConfigError(
                 "the labels of several microbatches differ in shape, and a loss with a `batch` parameter gets them as "
@@ -258,7 +275,7 @@ class FactoryDataset(CorpusLayout):
             return batches[0]
         return join_batches(batches, self.label_padding, partial(self._find_padding, ids, batches))
 
-    def _find_padding(self, ids: range, batches: list[Batch], name: str) -> float:
+    def _find_padding(self, ids: Sequence[int], batches: list[Batch], name: str) -> float:
         """Return the value with which one batch of all the examples of `batches` would pad the array `name`."""
 
         def read_joined(first: int, second: int) -> Batch:

@@ -14,6 +14,7 @@ from kinetic.errors import ConfigError, DataError, NonFiniteError
 from kinetic.interfaces import Batch
 
 FORMAT_VERSION = 3
+EMPTY_MESSAGE = msgspec.msgpack.encode(None)  # the payload and the gradient of a batch without examples
 ALL_INPUTS = "*"  # among the names of requested inputs, it stands for every extra input
 _DTYPES = {
     name: getattr(torch, name)

@@ -53,6 +53,7 @@ from kinetic.backends.pytorch.passes.side_sums import SideSums
 from kinetic.backends.pytorch.torch_internals import allow_retained_graphs, get_write_count
 from kinetic.backends.pytorch.validation.parameter_writes import ParameterWriteChecker
 from kinetic.backends.pytorch.validation.probe import PeriodicProbe, ProbeInputs
+from kinetic.data.sample import read_training_batch
 from kinetic.errors import ConfigError
 from kinetic.interfaces import Batch, Dataset
 from kinetic.learning.accumulator import Estimate, GradientAccumulator, Gradients, Weights
@@ -161,9 +162,11 @@ class PytorchStage:
     def load_weights(self, data: bytes) -> Weights:
         return self._sums.load_weights(data)
 
-    def read_examples(self, ids: range) -> Batch:
+    def read_examples(self, ids: range) -> Batch | None:
         with lock_generators():
-            self._early_batches[ids] = batch = self._dataset.read_microbatches(ids)
+            batch = self._early_batches.get(ids) or read_training_batch(self._dataset, ids)
+        if batch:
+            self._early_batches[ids] = batch
         return batch
 
     def take_update(self, *, is_remote: bool) -> bytes:
@@ -196,6 +199,13 @@ class PytorchStage:
         hook_count = RemovableHandle.next_id
         may_be_replay = self._is_backprop and not (self._is_last and accumulate)
         replay_stop = (ids.stop if ids.stop % self._step_microbatches else -1) if may_be_replay else None
+        examples = None if self._index else self.read_examples(ids)  # keeps them in `_early_batches`
+        if examples is None and len(payload) <= len(boundary.EMPTY_MESSAGE):
+            self._buffers.run_pass(lambda: None, ids, self._locate_pass(ids), replay_stop)  # for the next replay
+            if accumulate and (self._head is not None or self._is_last):
+                self._count_pass(ids, BufferEffect(ids.start, {}))
+            result = b"" if self._is_last and not self._index else boundary.EMPTY_MESSAGE
+            return result, PytorchSavedContext(weights, ids, payload, BufferEffect(ids.start, {}))
         forward_pass, effect = self._buffers.run_pass(
             partial(self._run_module, ids, payload, saved), ids, self._locate_pass(ids), replay_stop
         )
@@ -235,6 +245,10 @@ class PytorchStage:
     def backward(
         self, saved_context: PytorchSavedContext, gradient: bytes, *, accumulate: bool, is_interim: bool = False
     ) -> bytes:
+        if len(gradient) == len(boundary.EMPTY_MESSAGE):
+            if accumulate and self._head is None:
+                self._count_pass(saved_context.ids, saved_context.buffer_effect)
+            return boundary.EMPTY_MESSAGE if self._index else b""
         loss_or_trust, gradients, count_ratio, square_norm = boundary.decode_gradients(gradient, self._device)
         forward_pass = saved_context.forward_pass
         if any(get_write_count(tensor) != version for tensor, version in saved_context.saved_versions):
@@ -296,7 +310,8 @@ class PytorchStage:
             tensors = [tensor.clone() if tensor.requires_grad else tensor for tensor in tensors]
         else:
             with lock_generators():
-                batch = self._early_batches.pop(ids, None) or self._dataset.read_microbatches(ids)
+                batch = self._early_batches.pop(ids, None) or read_training_batch(self._dataset, ids)
+            assert batch is not None
             tensors, targets = convert_first_inputs(self._module, batch, self._device, pass_lengths=self._pass_lengths)
             targets = self._loss.prepare_targets(targets, self._device)
         targets = replace(targets, square_norm=targets.square_norm + self._square_norm)
@@ -428,7 +443,7 @@ class PytorchStage:
         indices = list_unalignable_clips(targets.labels, lengths, targets.label_lengths)
         if indices and self._named_clip_count < NAMED_CLIP_COUNT_MAX:
             with lock_generators():
-                known = self._dataset.read_microbatches(ids).names
+                known = (batch := read_training_batch(self._dataset, ids)) and batch.names
             names = [known[index] if known else f"clip {index} of microbatch {ids.start}" for index in indices]
             self._named_clip_count += len(names)
         self._side_sums.skipped.add_clips(SkippedClips(len(indices), names))

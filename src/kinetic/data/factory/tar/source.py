@@ -32,6 +32,7 @@ class TarSource(Source):
         self.byte_count, self.sample_bytes_max = self._offsets[-1], 1 << 16
         self.examples = [shards.decode]  # all that the searches for generators and for `set_epoch` need
         self._samples: dict[int, Sample] = {}  # those of the last microbatch, by position
+        self.has_placeholder = False  # whether that microbatch is empty, and `_samples` has one of another
         self._get_window = lru_cache(2)(self._read_window)
         self.probe_bytes: dict[int, int] = {}  # by position
         self._keys: dict[int, str] = {}  # of the probes and the held-out samples, by position
@@ -64,7 +65,7 @@ class TarSource(Source):
         return list(self.probe_bytes) if self.name == "train" else super().list_probe_indices()
 
     def list_positions(self, parts: list[tuple[Span, int, Span]]) -> list[int]:
-        """Read the samples of some parts of windows. If they have none, read the next sample.
+        """Read the samples of some parts of windows. If they have none, read the next sample as a placeholder.
 
         A window is a range that may wrap around the end, and its number of microbatches. Its samples are laid out on it
         in the order of their sizes, and a part has those whose middle it contains.
@@ -77,6 +78,7 @@ class TarSource(Source):
             for (position, sample), size, end in zip(samples, sizes, accumulate(sizes), strict=True):
                 if first <= (end - size / 2) * scale < last:
                     self._samples[position] = sample
+        self.has_placeholder = not self._samples
         for first in (parts[0][0][0], 0):
             self._samples = self._samples or dict(islice(self._iterate_range(first, self.byte_count), 1))
         return list(self._samples)
