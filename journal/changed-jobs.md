@@ -29,3 +29,4 @@ unchanged job (`tests/unit/test_changed_jobs.py`). The built-in model has one bl
   The saved contents are joined first.
 - **Outstanding true gradients** differ by saved stage. A new stage that joins several can lose a few or get a few twice. It replays only those that all of them lack, so no gradient counts twice. A split
   stage loses none of those. The gradients that had arrived since the last step are dropped with the rule's state. A checkpoint that waits for all gradients would avoid both, but needs a barrier.
+  Both losses were later [fixed](bugs/1062-regrouped-restore-drops-gradients.md).

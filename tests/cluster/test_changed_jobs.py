@@ -1,9 +1,11 @@
 """A running job's checkpoint is restored with other stages and another microbatch size."""
 
 import numpy as np
+import pytest
 
 from kinetic import api
 from kinetic.job.record import open_job_dataset
+from kinetic.protocol.ledger import decode_ids
 from kinetic.storage.checkpoint_format import Checkpoint
 from tests.cluster.support import THROTTLED, assert_refusal, read_manifest, write_shards
 from tests.cluster.test_checkpoints import list_trained_ids
@@ -49,7 +51,18 @@ def test_built_in_model_continues_with_larger_microbatches_and_replays_its_feedb
     assert np.unique(features, axis=0, return_counts=True)[1].tolist() == [count_epochs(checkpoint)] * FRAME_COUNT
 
 
-def test_pytorch_model_continues_with_other_stages(create_job, tmp_path):
+def list_lacking_ids(checkpoint, names):
+    """Return the microbatches whose true gradient any parameter of `names` lacks."""
+    plan, batches = checkpoint.manifest.job.plan, set()
+    for stage, entry in enumerate(checkpoint.manifest.stages[:-1]):
+        if set(names) & set(entry.parameter_names):
+            state = checkpoint.get_state(stage)
+            batches.update(decode_ids(state.applied) - decode_ids(state.fed_back))
+    return [microbatch_id for batch in sorted(batches) for microbatch_id in plan.get_microbatch_ids(batch)]
+
+
+@pytest.mark.parametrize("stage_count", [3, 1])
+def test_pytorch_model_continues_with_other_stages(create_job, tmp_path, stage_count):
     settings = {"data.path": write_shards(tmp_path / "shards", FRAME_COUNT), "cluster.replicas": 1, **THROTTLED}
     settings |= {"model.factory": "model:build_model", "model.stages": 4, "cluster.move_workers": False}
     first_job = create_job(settings | {"training.epochs": 10**4}, None)
@@ -57,15 +70,19 @@ def test_pytorch_model_continues_with_other_stages(create_job, tmp_path):
     checkpoint = Checkpoint(export_undrained_checkpoint(first_job))
 
     epoch_count = max(count_epochs(checkpoint), 4)  # The accuracy must not depend on when the checkpoint was taken.
-    settings |= {"training.epochs": epoch_count, "data.microbatch_frames": 24, "model.stages": 3}
+    settings |= {"training.epochs": epoch_count, "data.microbatch_frames": 24, "model.stages": stage_count}
     job = create_job(settings, None)
     (job.directory / "model.py").write_text(MODEL)
     final = Checkpoint(api.train_model(job.job_file, job.run_directory, from_checkpoint=checkpoint.directory))
     job.assert_audit_passes()
     count = final.manifest.microbatch_count
     for stage, record in job.run.read_commit_records().items():
-        ids = sorted(list_trained_ids(job, stage, record.commit, "applied"))
-        assert ids == list(range(checkpoint.manifest.microbatch_count, count))
+        ids = list(range(checkpoint.manifest.microbatch_count, count))
+        expected = list_lacking_ids(checkpoint, final.manifest.stages[stage].parameter_names) + ids
+        applied, fed_back = (
+            sorted(list_trained_ids(job, stage, record.commit, name)) for name in ("applied", "fed_back")
+        )
+        assert (applied, fed_back) == ((expected, []) if stage == stage_count - 1 else (ids, expected))
         assert (
             final.get_stage(stage)[1]["optimizer/counts"].min() > len(ids) / 4 + 1
         )  # It includes the first run's steps.

@@ -1,47 +1,16 @@
 """Open bugs of restores and of recoveries."""
 
 from functools import partial
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 from pyroaring import BitMap
-from torch import nn
 
 from kinetic.data.digest import digest_batches
 from kinetic.interfaces import Batch
-from kinetic.job.restore import read_restored_stage
 from kinetic.protocol.ledger import decode_ids, encode_ids
-from kinetic.protocol.records import StageState
 from tests.known_bugs.support import PromiseError, check_promise
-from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, Chain, create_model, select_parameters
-from tests.simulation.scenario import DEFAULT_PLAN, create_cluster
-
-
-def build_layers():
-    return nn.Sequential(nn.Linear(FEATURE_COUNT, 6), nn.Linear(6, 6), nn.Linear(6, 6), nn.Linear(6, CLASS_COUNT))
-
-
-@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 1062: joined stages share one ledger of feedback")
-def test_restore_with_fewer_stages_replays_every_true_gradient_that_a_layer_lacks():
-    tensors = Chain(build_layers, model={"stages": 4}).train_steps(range(10)).dump_states()
-    states = [
-        StageState(step=10, applied=encode_ids(BitMap(range(10))), fed_back=encode_ids(BitMap(range(count))))
-        for count in (4, 6, 8, 0)
-    ]
-    manifest = SimpleNamespace(
-        job=SimpleNamespace(plan=replace(DEFAULT_PLAN, stage_count=4)),
-        stages=[SimpleNamespace(parameter_names=list(select_parameters(item))) for item in tensors],
-    )
-    checkpoint = SimpleNamespace(
-        manifest=manifest, get_state=states.__getitem__, get_stage=lambda stage: (states[stage], tensors[stage])
-    )
-    profile = create_model(build_layers, model={"stages": 2}).profile
-    job = SimpleNamespace(plan=replace(DEFAULT_PLAN, stage_count=2), model_profile=profile)
-    state, _ = read_restored_stage(job, checkpoint, 0)
-    dropped = decode_ids(state.fed_back) - decode_ids(states[0].fed_back)
-    check_promise(not dropped, f"the first layer never gets the true gradients of batches {list(dropped)}")
+from tests.simulation.scenario import create_cluster
 
 
 @pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 1065: the tolerance grows with the block's norm")

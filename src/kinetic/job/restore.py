@@ -46,8 +46,15 @@ def read_restored_stage(job: Job, checkpoint: Checkpoint, stage: int) -> tuple[S
 
 
 def _regroup_stage(job: Job, checkpoint: Checkpoint, stage: int) -> tuple[StageState, Tensors]:
-    """Read only the saved stages that have tensors of `stage`."""
-    from kinetic.backends.pytorch.optimizers.regrouping import regroup_state  # PyTorch is optional
+    """Read only the saved stages that have tensors of `stage`. Its ledger lacks each batch that a parameter lacks."""
+    # PyTorch is optional.
+    from kinetic.backends.pytorch.optimizers.outstanding import (
+        GradientMask,
+        encode_mask,
+        group_parameters,
+        merge_ranges,
+    )
+    from kinetic.backends.pytorch.optimizers.regrouping import regroup_state
 
     manifest, signature = checkpoint.manifest, decode_signatures(job.model_profile.signatures)[stage]
     is_last, last = stage == job.plan.stage_count - 1, len(manifest.stages) - 1
@@ -56,20 +63,25 @@ def _regroup_stage(job: Job, checkpoint: Checkpoint, stage: int) -> tuple[StageS
         for index, entry in enumerate(manifest.stages)
         if signature.tensors.keys() & entry.parameter_names or (is_last and index == last)
     ]
+    saved = {index: checkpoint.get_stage(index)[1] for index in sources}
     tensors = regroup_state(
-        [checkpoint.get_stage(index)[1] for index in sources],
-        signature,
-        is_last=is_last,
-        is_normalized=job.plan.rule == "synthetic",
+        list(saved.values()), signature, is_last=is_last, is_normalized=job.plan.rule == "synthetic"
     )
-    # No parameter may get a true gradient twice, so a batch counts as fed back if any of the saved stages had it.
     trained_names = {name for name, item in signature.tensors.items() if item.is_trainable}
-    trained = [index for index in sources if trained_names.intersection(manifest.stages[index].parameter_names)]
-    states = [checkpoint.get_state(index) for index in trained or [last]]
-    complete = checkpoint.get_state(0).complete if stage == 0 else EMPTY_IDS
-    state = replace(states[-1], complete=complete, fed_back=EMPTY_IDS, interim=EMPTY_IDS)
+    names = {index: sorted(trained_names.intersection(manifest.stages[index].parameter_names)) for index in sources}
+    trained = [index for index in sources if names[index]]
+    state, complete = checkpoint.get_state(trained[-1] if trained else last), checkpoint.get_state(0).complete
+    applied, previous_plan, groups = decode_ids(state.applied), manifest.job.plan, []
+    for index in filter(previous_plan.has_predictor, trained):
+        batches = applied - decode_ids(checkpoint.get_state(index).fed_back)
+        ids = {batch: previous_plan.get_microbatch_ids(batch) for batch in batches}
+        groups += group_parameters(saved[index], names[index], ids)
+    if groups:
+        ranges = [(keys, merge_ranges(map(previous_plan.get_microbatch_ids, batches))) for keys, batches in groups]
+        tensors |= encode_mask(GradientMask(previous_plan.get_microbatch_ids(applied.max()).stop, ranges))
+    counted = encode_ids(applied - BitMap(batch for _, batches in groups for batch in batches))
+    state = replace(state, complete=complete if stage == 0 else EMPTY_IDS, fed_back=EMPTY_IDS, interim=EMPTY_IDS)
     if not job.plan.has_predictor(stage):
-        return state, tensors
-    if not trained or last in trained:
-        return replace(state, fed_back=state.applied, feedback_step=state.step), tensors
-    return replace(state, fed_back=encode_ids(BitMap.union(*(decode_ids(item.fed_back) for item in states)))), tensors
+        return replace(state, applied=counted), tensors
+    feedback_step = state.step if not trained or last in trained else state.feedback_step
+    return replace(state, fed_back=counted, feedback_step=feedback_step), tensors

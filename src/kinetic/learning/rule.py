@@ -258,6 +258,12 @@ class SyntheticRule:
         self._arrivals.weighted_rows += weight * row_count * compute_late_weight(delay_steps)
 
 
+def read_waiting_gradient(state: Tensors) -> tuple[Array, float] | None:
+    """Return the sum of the gradients in a saved state that have arrived and wait for a step, and its rows."""
+    row_count = _Arrivals(*state[_SCALARS_NAME].tolist()[8:]).row_count if _SCALARS_NAME in state else 0.0
+    return (state[_ARRIVALS_NAME], row_count) if row_count else None
+
+
 def compute_late_weight(delay_steps: float) -> float:
     """Return c for a fully trusted head."""
     return 1 / math.sqrt(1 + 4 * delay_steps)

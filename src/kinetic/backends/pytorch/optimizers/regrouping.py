@@ -14,6 +14,7 @@ from torch import Tensor
 from kinetic.backends.pytorch.buffers.counters import APPLIED_IDS_NAME
 from kinetic.backends.pytorch.losses.skipped_clips import SKIPPED_CLIPS_NAME
 from kinetic.backends.pytorch.optimizers.averaging import TRAINED_NAME
+from kinetic.backends.pytorch.optimizers.outstanding import join_waiting_gradients
 from kinetic.backends.pytorch.optimizers.registered_state import join_objects
 from kinetic.backends.pytorch.optimizers.state import count_saved_optimizers, get_state_prefix, has_arrays
 from kinetic.backends.pytorch.optimizers.state_encoding import StateEncoder, decode_state
@@ -51,6 +52,7 @@ def regroup_state(
     pairs = [(source, saved) for source, saved in pairs if saved.shapes.keys() & names.keys()]
     layout = Layout({name: shape for _, saved in pairs for name, shape in saved.shapes.items() if name in names})
     state |= encode_layouts(layout, Layout({})) | create_initial_averages(pairs[0][0] if pairs else None)
+    state |= join_waiting_gradients(pairs, layout)
     if pairs and TRAINED_NAME in pairs[0][0]:
         state[TRAINED_NAME] = np.sum([layout.convert_buffer(item[TRAINED_NAME], saved) for item, saved in pairs], 0)
     # Each saved stage has divided its gradients by its own norm, so the moments are converted to plain gradients.

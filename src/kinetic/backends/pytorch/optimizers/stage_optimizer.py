@@ -8,6 +8,7 @@ from kinetic.backends.pytorch.buffers.saved_tensors import LeaderBuffers
 from kinetic.backends.pytorch.building.definition import StageDefinition
 from kinetic.backends.pytorch.losses.skipped_clips import SKIPPED_CLIPS_NAME, SkippedClips
 from kinetic.backends.pytorch.optimizers.averaging import WeightAverage, restore_trained_weights
+from kinetic.backends.pytorch.optimizers.outstanding import WaitingGradient, convert_mask, encode_mask, read_mask
 from kinetic.backends.pytorch.optimizers.state import count_saved_optimizers
 from kinetic.backends.pytorch.optimizers.state_layout import (
     convert_vectors,
@@ -19,11 +20,11 @@ from kinetic.backends.pytorch.optimizers.updater import TorchUpdater
 from kinetic.backends.pytorch.passes.memory import convert_memory_errors
 from kinetic.backends.pytorch.passes.side_sums import SideSums
 from kinetic.errors import DataError
-from kinetic.interfaces import LeadLimit, Tensors
+from kinetic.interfaces import Arrival, LeadLimit, Tensors
 from kinetic.learning.optimizer import FlatOptimizer, StageParameters, UpdaterFactory
 from kinetic.learning.schedule import scale_progress
 from kinetic.learning.settings import PredictorSettings, TrainingSettings
-from kinetic.learning.sums import view_sums
+from kinetic.learning.sums import Statistics, view_sums
 
 _FROZEN_STEPS_MIN = 4  # in which the head's gradient reaches no parameter, before a stage counts as frozen
 
@@ -86,6 +87,11 @@ class PytorchOptimizer(FlatOptimizer):
         self._weight_average = (
             WeightAverage(definition.layout, self._weights, average_decay, state) if average_decay else None
         )
+        self._mask, self._waiting = read_mask(state), WaitingGradient(state, definition.layout)
+        self._index_mask = self._mask and convert_mask(self._mask, definition.layout)
+        if self._rule and self._waiting.vectors:  # The rule has its own sum of waiting gradients.
+            items, row_count = self._waiting.take_vector()
+            self._rule.add_feedback(self._split_late_items(items), Statistics(row_count), Arrival(1, 0, 0), row_count)
 
     def add_update(self, sums: bytes) -> None:
         super().add_update(sums)
@@ -100,8 +106,12 @@ class PytorchOptimizer(FlatOptimizer):
             )
         changes = side_sums.merge_changes()
         self._count_frozen_step(has_buffer_changes=bool(changes))
+        if side_sums.has_replays and self._open.statistics.row_count:  # A hook may rely on the job's number of steps.
+            self._waiting.add_vector(self._gradient, self._open.flags.tolist(), self._open.take_statistics().row_count)
+        self._waiting.release_rows(self._open)
+        has_rows = self._open.statistics.row_count > 0
         super().apply_update(step, progress)
-        if self._weight_average:
+        if self._weight_average and has_rows:
             self._weight_average.update_values()
         for buffers in self._buffers:
             buffers.apply_update(side_sums.buffers, changes)
@@ -114,7 +124,7 @@ class PytorchOptimizer(FlatOptimizer):
     def dump_weights(self, trailer: bytes = b"") -> bytes:
         values = [buffers.encode_values() for buffers in self._buffers]
         square_norm = (self._averages.unclipped_norm or self._initial_norm) ** 2
-        fields = [*values, self._applied, square_norm, self.encode_exact_values()]
+        fields = [*values, self._applied, square_norm, self._index_mask, self.encode_exact_values()]
         return super().dump_weights(msgspec.msgpack.encode(fields))
 
     def dump_state(self) -> Tensors:
@@ -126,7 +136,7 @@ class PytorchOptimizer(FlatOptimizer):
             state[SKIPPED_CLIPS_NAME] = np.frombuffer(msgspec.msgpack.encode(self._skipped), np.uint8)
         if self._applied and self._applied.count:
             state[APPLIED_IDS_NAME] = np.frombuffer(msgspec.msgpack.encode(self._applied), np.uint8)
-        return state | self._layouts
+        return state | self._layouts | encode_mask(self._mask) | self._waiting.dump_state()
 
     def get_lead_limit(self) -> LeadLimit:
         return LeadLimit() if self._is_frozen() else super().get_lead_limit()

@@ -13,7 +13,9 @@ from kinetic.backends.pytorch.buffers.saved_tensors import BufferSums
 from kinetic.backends.pytorch.losses.skipped_clips import SkippedClips
 
 _EncodedChange = tuple[str, BufferRule, int, int, str, bytes]  # the values are a dtype and their data
-_decoder = msgspec.msgpack.Decoder(tuple[dict[str, tuple[int, bytes]], list[_EncodedChange], SkippedClips, list[int]])
+_decoder = msgspec.msgpack.Decoder(
+    tuple[dict[str, tuple[int, bytes]], list[_EncodedChange], SkippedClips, list[int], bool]
+)
 
 
 class SideSums:
@@ -22,6 +24,7 @@ class SideSums:
         self._changes: dict[str, list[BufferChange]] = {}  # one for each sum, since a reset may come between two
         self.skipped = SkippedClips()
         self.ids: list[int] = []  # of the microbatches, if the stage or its head `has_custom_buffers`
+        self.has_replays = False  # whether the last stage has taken a batch that is older than its `GradientMask`
 
     def add_effect(self, effect: BufferEffect) -> None:
         self.add_buffers(effect.batch_norm_sums)
@@ -41,7 +44,8 @@ class SideSums:
 
     def add_encoded(self, data: memoryview) -> None:
         if data:
-            buffers, changes, skipped, ids = _decoder.decode(data)
+            buffers, changes, skipped, ids, has_replays = _decoder.decode(data)
+            self.has_replays |= has_replays
             self.ids += ids
             for name, rule, count, microbatch, dtype, values in changes:
                 change = BufferChange(rule, count, microbatch, np.frombuffer(values, dtype))
@@ -50,7 +54,7 @@ class SideSums:
             self.skipped.add_clips(skipped)
 
     def encode_sums(self) -> bytes:
-        if not (self.buffers or self._changes or self.skipped.count or self.ids):
+        if not (self.buffers or self._changes or self.skipped.count or self.ids or self.has_replays):
             return b""
         buffers = {name: (count, values.tobytes()) for name, (count, values) in self.buffers.items()}
         changes = [
@@ -58,7 +62,7 @@ class SideSums:
             for name, items in self._changes.items()
             for item in items
         ]
-        return msgspec.msgpack.encode((buffers, changes, self.skipped, self.ids))
+        return msgspec.msgpack.encode((buffers, changes, self.skipped, self.ids, self.has_replays))
 
 
 def merge_side_sums(trailers: Sequence[memoryview]) -> bytes:

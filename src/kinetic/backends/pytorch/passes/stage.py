@@ -34,6 +34,7 @@ from kinetic.backends.pytorch.losses.denominators import UNKNOWN_DENOMINATOR_REM
 from kinetic.backends.pytorch.losses.reference_rows import DenominatorMeter
 from kinetic.backends.pytorch.losses.skipped_clips import NAMED_CLIP_COUNT_MAX, SkippedClips
 from kinetic.backends.pytorch.losses.sums import Loss
+from kinetic.backends.pytorch.optimizers.outstanding import GradientMask
 from kinetic.backends.pytorch.passes import boundary
 from kinetic.backends.pytorch.passes.boundary import Targets, check_finite, get_differentiable
 from kinetic.backends.pytorch.passes.device_sums import DeviceOperations
@@ -63,8 +64,10 @@ from kinetic.learning.settings import TrainingSettings
 # stage samples the step before its sender's, so that a batch's round trip waits for few of these longer passes.
 HEAD_SAMPLE_STEPS = 8
 # The buffers of the stage and of its head, the microbatches that they have counted, the square of the stage's usual
-# gradient norm, and the vectors of both in float32.
-_trailer_decoder = msgspec.msgpack.Decoder(tuple[memoryview, memoryview, AppliedIds | None, float, list[memoryview]])
+# gradient norm, the mask of a regrouped stage, and the vectors of both in float32.
+_trailer_decoder = msgspec.msgpack.Decoder(
+    tuple[memoryview, memoryview, AppliedIds | None, float, GradientMask[int] | None, list[memoryview]]
+)
 
 
 class ForwardPass(NamedTuple):
@@ -143,6 +146,7 @@ class PytorchStage:
         self._has_custom_buffers = definition.fixed_state.has_custom_buffers or definition.head_state.has_custom_buffers
         self._applied: AppliedIds | None = None  # of the active weights
         self._square_norm = 0.0  # likewise
+        self._mask: GradientMask[int] | None = None  # likewise
         self._batch_microbatches = 1  # the job's last batch may have fewer
         self._is_on_host = self._device.type == "cpu"
         operations = None if self._is_on_host else DeviceOperations(self._size, self._device)
@@ -215,7 +219,8 @@ class PytorchStage:
             saved_context.buffer_effect = effect
             self._buffers.keep_pending_effect(effect)
         elif accumulate:
-            self._buffers.keep_effect(effect)
+            if not self._is_masked(ids):
+                self._buffers.keep_effect(effect)
             self._count_pass(ids, effect)
         if forward_pass.loss_sum is not None:
             return self._backpropagate_loss(forward_pass, forward_pass.loss_sum, ids, accumulate), saved_context
@@ -271,6 +276,7 @@ class PytorchStage:
             forward_pass.inputs, outputs, gradients, forward_pass.seed, loss_or_trust, count_ratio, factor, square_norm
         )
         norm_share = square_norm and self._square_norm / square_norm
+        arrays = self._mask_gradients(saved_context.ids, arrays)
         if accumulate and is_interim:
             self._sums.add_interim(saved_context.estimate, arrays, row_count, loss_or_trust)
         elif accumulate and self._head is not None:
@@ -286,8 +292,8 @@ class PytorchStage:
             if torch.get_num_threads() < self._thread_count:  # The setting belongs to the calling thread.
                 torch.set_num_threads(self._thread_count)
             self._write_checker.require_unchanged()
-            stage_values, head_values, self._applied, self._square_norm, (exact_data, _) = _trailer_decoder.decode(
-                weights.trailer
+            stage_values, head_values, self._applied, self._square_norm, self._mask, (exact_data, _) = (
+                _trailer_decoder.decode(weights.trailer)
             )
             self._buffers.load_values(stage_values)
             self._head_buffers.load_values(head_values)
@@ -341,8 +347,20 @@ class PytorchStage:
         return loss_sum, count / targets.label_count
 
     def _count_pass(self, ids: range, effect: BufferEffect) -> None:
+        if self._is_masked(ids):  # The saved stages have counted its forward pass.
+            self._side_sums.has_replays = True
+            return
         self._side_sums.add_effect(effect)
         self._side_sums.ids += ids if self._has_custom_buffers else ()
+
+    def _is_masked(self, ids: range) -> bool:
+        return self._mask is not None and ids.start < self._mask.stop_id
+
+    def _mask_gradients(self, ids: range, gradients: Gradients) -> Gradients:
+        if self._mask is None or not self._is_masked(ids):
+            return gradients
+        indices = self._mask.select_keys(ids.start)
+        return [gradient if index in indices else None for index, gradient in enumerate(gradients)]
 
     def _locate_pass(self, ids: range) -> PassPosition:
         self._batch_microbatches = max(self._batch_microbatches, len(ids))
@@ -364,8 +382,9 @@ class PytorchStage:
             square_norm=square_norm,
         )
         if accumulate:
+            arrays = self._mask_gradients(ids, arrays)
             self._sums.add_update(arrays, row_count, loss, square_norm and self._square_norm / square_norm)
-            if self._loss.profile.uses_ctc:
+            if self._loss.profile.uses_ctc and not self._is_masked(ids):
                 self._record_skipped_clips(ids, forward_pass)
         return result
 
