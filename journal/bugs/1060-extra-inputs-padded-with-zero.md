@@ -6,4 +6,4 @@
 - **Fix.** That [trial](../label-padding.md#extra-inputs) covers the extra inputs. The job record keeps the result as `extra_padding`, which is optional on reading.
 - **Test.** `tests/unit/test_extra_input_padding.py`.
 - **Cost.** At start, up to six more passes on the CPU for each such input. The data digests are unchanged.
-- **Not covered.** Float inputs, such as an additive mask, keep 0. So do an `ignore_index` other than -100, and a mask of another sequence than the features that only a stage reads.
+- **Not covered.** A mask of another sequence than the features that only a stage reads keeps 0. Float inputs and other ignored labels became [1069](1069-other-padding-values.md).

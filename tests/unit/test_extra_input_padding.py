@@ -1,4 +1,4 @@
-"""Without a collate function, each extra input gets the padding that the model ignores (bug 1060)."""
+"""Without a collate function, each extra input gets the padding that the model ignores (bugs 1060 and 1069)."""
 
 from functools import partial
 
@@ -39,13 +39,19 @@ def pass_frames(encoder, values, _):
     return values
 
 
-def compute_entropy(logits, labels):
-    return functional.cross_entropy(logits.mT, labels, reduction="sum"), (labels != -100).sum()
+def compute_entropy(logits, labels, ignore_index=-100):
+    total = functional.cross_entropy(logits.mT, labels, reduction="sum", ignore_index=ignore_index)
+    return total, (labels != ignore_index).sum()
 
 
-def compute_two_losses(slices, outputs, batch):
-    total, count = compute_entropy(outputs[..., slices[0]], batch["labels"])
-    return total + compute_entropy(outputs[..., slices[1]], batch["extra"])[0], count
+def compute_two_losses(slices, outputs, batch, ignore_index=-100):
+    total, count = compute_entropy(outputs[..., slices[0]], batch["labels"], ignore_index)
+    return total + compute_entropy(outputs[..., slices[1]], batch["extra"], ignore_index)[0], count
+
+
+def compute_pitch_loss(outputs, batch):
+    total, count = compute_entropy(outputs[..., :4], batch["labels"])
+    return total + (outputs[..., 4] - batch["extra"])[batch["extra"] != -1].square().sum(), count
 
 
 def compute_selected_loss(select_frames, outputs, batch):
@@ -81,6 +87,18 @@ PROGRAMS = {
         -100,
     ),
     "labels_of_the_same_outputs": (create_classes, pass_frames, partial(compute_two_losses, (slice(8),) * 2), -100),
+    "labels_with_another_ignore_index": (
+        create_classes,
+        pass_frames,
+        partial(compute_two_losses, (slice(8),) * 2, ignore_index=255),
+        255,
+    ),
+    "targets_with_a_missing_value": (torch.ones, pass_frames, compute_pitch_loss, -1),
+    "additive_mask": (torch.zeros, attend_frames, None, -10_000),
+    "additive_mask_of_a_pooled_model": (torch.zeros, pool_frames, None, -10_000),
+    "values": (torch.ones, lambda _, values, pitch: (values + pitch[..., None]).tanh(), None, 0),
+    "values_that_are_zero": (torch.zeros, lambda _, values, gain: (values * (1 + gain[..., None])).relu(), None, 0),
+    "values_that_saturate": (torch.zeros, lambda _, values, events: (values + events[..., None]).tanh(), None, 0),
     "indices": (create_classes, lambda encoder, values, indices: values + encoder.table(indices), None, 0),
     "indices_that_mark_padding": (
         create_classes,
@@ -94,7 +112,7 @@ PROGRAMS = {
 @pytest.mark.parametrize("name", PROGRAMS)
 def test_extra_input_gets_the_padding_that_the_model_ignores(open_corpus, name):  # noqa: F811
     create_extra, function, loss, padding = PROGRAMS[name]
-    generator, is_pooled = torch.Generator().manual_seed(0), name in ("mask_of_a_pooled_model", "mask_of_valid_frames")
+    generator, is_pooled = torch.Generator().manual_seed(0), function is pool_frames or name == "mask_of_valid_frames"
     examples = [
         {
             "features": torch.randn(time, 2, generator=generator),
@@ -113,3 +131,52 @@ def test_extra_input_gets_the_padding_that_the_model_ignores(open_corpus, name):
         (features,), targets = convert_batch(batch, CPU, pass_lengths=False)
         expected = pad_sequence([create_extra(time) for time in features.any(2).sum(1).tolist()], True, padding)
         assert not features.all() and targets.extras["extra"].equal(expected)
+
+
+def read_padded_targets(open_corpus, examples, create_pipeline):  # noqa: F811
+    """Return the lengths and the targets of a padded microbatch, as a worker reads it."""
+    open_dataset = partial(open_corpus, Corpus(examples, examples, lengths=[1] * len(examples), class_count=8))
+    open_dataset()
+    model = Chain(create_pipeline).model
+    model._dataset = dataset = open_dataset()
+    reopen_model(model, model.profile, is_validated=True)
+    (features,), targets = convert_batch(dataset.read_microbatches(range(1)), CPU, pass_lengths=False)
+    assert not features.all()
+    return features.any(2).sum(1), targets
+
+
+@pytest.mark.parametrize("ignore_index", [-1, 7, 255])
+@pytest.mark.parametrize("takes_batch", [True, False])
+def test_labels_get_the_ignore_index_of_the_loss(open_corpus, ignore_index, takes_batch):  # noqa: F811
+    def compute_batch_loss(outputs, batch):
+        return compute_entropy(outputs, batch["labels"], ignore_index)
+
+    def compute_clip_loss(outputs, labels, lengths):
+        return nn.CrossEntropyLoss(ignore_index=ignore_index)(outputs.mT, labels)
+
+    examples = [(torch.ones(time, 2), torch.arange(time) % 4) for time in range(8, 24)]
+    loss = compute_batch_loss if takes_batch else compute_clip_loss
+    lengths, targets = read_padded_targets(
+        open_corpus, examples, lambda: Pipeline([nn.Linear(2, 8), nn.Linear(8, 8)], loss=loss, pass_lengths=False)
+    )
+    is_padding = torch.arange(lengths.max()) >= lengths[:, None]
+    assert (targets.labels == ignore_index).equal(is_padding)
+
+
+def test_additive_mask_of_pairs_masks_the_padded_frames(open_corpus):  # noqa: F811
+    def attend_nearby_frames(encoder, values, mask):
+        return encoder.layer(values, src_mask=mask.repeat_interleave(2, 0))
+
+    examples = [
+        {
+            "features": torch.randn(time, 2, generator=torch.Generator().manual_seed(time)),
+            "labels": torch.arange(time) % 4,
+            "extra": torch.full((time, time), -torch.inf).triu(3),
+        }
+        for time in range(8, 24)
+    ]
+    lengths, targets = read_padded_targets(
+        open_corpus, examples, lambda: Pipeline([Encoder(attend_nearby_frames), nn.Linear(8, 8)], pass_lengths=False)
+    )
+    for length, mask in zip(lengths, targets.extras["extra"], strict=True):
+        assert (mask[:, length:] == -10_000).all() and not mask[:length, :length].tril(2).any()

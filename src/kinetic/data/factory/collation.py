@@ -106,8 +106,8 @@ def _pad_field(name: str, arrays: Sequence[NDArray[Any]], axis: int | None = 0) 
     An extra input has its mask even without padding, which shows that Kinetic pads it.
     """
     stacked = _stack_padded(arrays, axis)
-    is_unpadded = name in _REQUIRED_FIELDS and all(item.shape == stacked.shape[1:] for item in arrays)
-    if stacked.dtype.kind == "f" or stacked.ndim < 2 or is_unpadded:
+    keeps_zeros = stacked.dtype.kind == "f" or all(item.shape == stacked.shape[1:] for item in arrays)
+    if stacked.ndim < 2 or (name in _REQUIRED_FIELDS and keeps_zeros):
         return {name: stacked}
     mask = ~_stack_padded([np.ones_like(item, bool) for item in arrays], axis)
     return {name: stacked, _PADDING_PREFIX + name: mask}

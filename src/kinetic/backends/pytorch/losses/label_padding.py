@@ -2,7 +2,7 @@
 
 import inspect
 from collections.abc import Callable, Sequence
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from dataclasses import replace
 from functools import cache
 from typing import Any
@@ -23,43 +23,71 @@ from kinetic.backends.pytorch.validation.profile import ChainProfile
 from kinetic.interfaces import IGNORED_LABEL, Batch
 
 _FIXED_NAMES = ("attention_mask", "lengths")
+_MASKED_LOGIT = -10_000  # finite in float16, so that a row of padding gives no NaN
+_COMPARISON_NAMES = ("eq", "ne", "__eq__", "__ne__", "not_equal")
+_CONSTANT_COUNT_MAX = 4
 
 
 def select_padding_values(
     pipeline: Pipeline, profile: ChainProfile, batch: Batch, *, pads_labels: bool
 ) -> dict[str, int]:
-    """Return -100, or 1 for a boolean, for each array of `batch` with which the model then ignores more padding.
+    """Return a value for each array of `batch` with which the model then ignores more padding.
 
-    Any other array keeps 0: the model may use it as indices, or take 0 for its padding.
+    That is -100 or a constant of the loss, such as its `ignore_index`; 1 for a boolean; and a low logit for an additive
+    mask. Any other array keeps 0: the model may use it as indices, or take 0 for its padding.
     """
     loss = Loss(pipeline, profile)
     # Any other loss gets only the rows that have labels.
     gets_padding = callable(pipeline.loss) and (
         loss.takes_batch or loss.kind == "ctc" or "lengths" in loss.signature.parameters
     )
-    candidates = {
-        name: 1 if array.dtype == bool else IGNORED_LABEL
+    arrays = {
+        name: array
         for name, array in batch.extras.items()
         if name in batch.padding_masks and name not in _FIXED_NAMES and not (array.dtype == bool and array[:, :1].any())
     }
-    candidates |= {"labels": IGNORED_LABEL} if pads_labels and gets_padding else {}
-    candidates = {name: value for name, value in candidates.items() if name not in batch.padding_values}
-    masks = {name: _get_trial_mask(batch, name) for name in candidates}
-    batch = replace(batch, padding_masks={**batch.padding_masks, **masks})
-    frames_shape = len(batch.features), batch.features.shape[batch.time_axis]
-    frame_mask = next((mask for name, mask in masks.items() if name != "labels" and mask.shape == frames_shape), None)
+    arrays |= {"labels": batch.labels} if pads_labels and gets_padding else {}
+    arrays = {name: array for name, array in arrays.items() if name not in batch.padding_values}
+    if not arrays:
+        return {}
+    masks = {name: _get_trial_mask(batch, name) for name in arrays}
+    batch, constants = replace(batch, padding_masks={**batch.padding_masks, **masks}), _ConstantRecorder()
+    frame_mask = _find_frame_mask(batch, {name: mask for name, mask in masks.items() if name != "labels"})
+
+    def fill_padding(values: dict[str, int]) -> Batch:
+        return replace(
+            batch, padding_values={**batch.padding_values, **dict.fromkeys(arrays, 0), **values}
+        ).fill_padding()
 
     @cache
-    def count_effects(*names: str) -> NDArray[np.float64]:
+    def count_trial_effects(*items: tuple[str, int]) -> NDArray[np.float64]:
         """A count is infinite if its trial raises, as it does for -100 as an index."""
-        values = {**batch.padding_values, **{name: value * (name in names) for name, value in candidates.items()}}
-        trial, counts = replace(batch, padding_values=values).fill_padding(), np.full(4, np.inf)
+        trial, counts = fill_padding(dict(items)), np.full(4, np.inf)
         with suppress(Exception):  # The dry run has reported any error that 0 causes too.
-            counts[:3] = _count_scored_labels(pipeline, loss, trial) if gets_padding else 0
+            with nullcontext() if items else constants:
+                counts[:3] = _count_scored_labels(pipeline, loss, trial) if gets_padding else 0
             counts[3] = 0 if frame_mask is None else _count_affected_outputs(pipeline, trial, frame_mask)
         return counts
 
-    selected = [name for name in candidates if (count_effects(name) <= count_effects()).all()]
+    def select_value(name: str, array: NDArray[Any]) -> int | None:
+        """Prefer a value that lowers a count by itself. A constant of the loss must not change a stage's outputs."""
+        expected, values = count_trial_effects(), [1 if array.dtype == bool else IGNORED_LABEL]
+        if array.dtype.kind == "f":
+            trials = (fill_padding({name: factor * _MASKED_LOGIT}) for factor in (1, 2))
+            has_mask_values = ((array == 0) | (array <= _MASKED_LOGIT / 10)).all()
+            values = [_MASKED_LOGIT] if has_mask_values and _is_additive_mask(pipeline, *trials) else []
+        if array.dtype != bool and not (values and _is_lower(count_trial_effects((name, values[0])), expected)):
+            others = list(constants.values)[:_CONSTANT_COUNT_MAX]
+            values += [value for value in others if count_trial_effects((name, value))[3] == expected[3]]
+        values = [value for value in values if (count_trial_effects((name, value)) <= expected).all()]
+        return max(values, key=lambda value: _is_lower(count_trial_effects((name, value)), expected), default=None)
+
+    candidates = {name: value for name, array in arrays.items() if (value := select_value(name, array)) is not None}
+
+    def count_effects(*names: str) -> NDArray[np.float64]:
+        return count_trial_effects(*((name, candidates[name]) for name in names))
+
+    selected = list(candidates)
     if not (selected and (count_effects(*selected) <= count_effects()).all()):
         return {}
     # An array without an effect of its own is still needed if it scores the same outputs as another.
@@ -69,13 +97,35 @@ def select_padding_values(
     return {name: candidates[name] for name in selected}
 
 
+def _is_lower(counts: NDArray[np.float64], other: NDArray[np.float64]) -> bool:
+    return bool((counts <= other).all() and (counts < other).any())
+
+
+def _find_frame_mask(batch: Batch, masks: dict[str, NDArray[np.bool_]]) -> NDArray[np.bool_] | None:
+    """Return the padded frames, from the padding of an input with a value for each frame or each pair of frames."""
+    row_count, time = len(batch.features), batch.features.shape[batch.time_axis]
+    for name in sorted(masks, key=lambda name: batch.extras[name].dtype.kind == "f"):
+        if masks[name].shape == (row_count, time) or _has_frames_last(batch, name):
+            return np.asarray(masks[name].reshape(row_count, -1, time).all(1))
+    return None
+
+
+def _has_frames_last(batch: Batch, name: str) -> bool:
+    """Return whether an extra input has the dtype and the shape of an additive mask."""
+    array, time = batch.extras.get(name), batch.features.shape[batch.time_axis]
+    return array is not None and array.dtype.kind == "f" and array.shape[-1] == time
+
+
 def _get_trial_mask(batch: Batch, name: str) -> NDArray[np.bool_]:
     """If `batch` has no padding, other examples may, so the last label or half of an extra input stands in for it."""
     mask = batch.padding_masks.get(name)
     if mask is None or not mask.any():
         shape = batch.extras.get(name, batch.labels).shape
         mask = np.zeros(shape, bool)
-        mask[-1, -1 if name == "labels" else (shape[1] + 1) // 2 :] = True
+        if _has_frames_last(batch, name):
+            mask[-1, ..., (shape[-1] + 1) // 2 :] = True
+        else:
+            mask[-1, -1 if name == "labels" else (shape[1] + 1) // 2 :] = True
     return mask
 
 
@@ -86,13 +136,24 @@ def _count_affected_outputs(pipeline: Pipeline, batch: Batch, frame_mask: NDArra
     """
     features, indices = batch.features.copy(), frame_mask.cumsum(1)
     np.moveaxis(features, batch.time_axis, 1)[2 * indices > indices[:, -1:]] = features.max()
+    first, second = (_compute_outputs(pipeline, item) for item in (batch, replace(batch, features=features)))
+    return sum(int(left.ne(right).sum()) for left, right in zip(first, second, strict=True))
+
+
+def _is_additive_mask(pipeline: Pipeline, masked: Batch, doubled: Batch) -> bool:
+    """Return whether the padding `_MASKED_LOGIT` reaches a softmax, and twice that value has the same effect."""
+    with suppress(Exception), (check := _MaskedLogitCheck()):
+        pairs = zip(_compute_outputs(pipeline, masked), _compute_outputs(pipeline, doubled), strict=True)
+        return check.has_masked_logit and all(
+            (left.double() - right.double()).norm() <= 0.1 * left.double().norm() for left, right in pairs
+        )
+    return False
+
+
+def _compute_outputs(pipeline: Pipeline, batch: Batch) -> Sequence[torch.Tensor]:
     # In training mode, dropout and BatchNorm would change every output.
     with use_evaluation_mode(list(pipeline.stages)), torch.enable_grad(), _CtcTargetCheck():
-        first, second = (
-            run_chain(pipeline, item, [CPU] * len(pipeline.stages), has_backward=False).outputs[-1]
-            for item in (batch, replace(batch, features=features))
-        )
-    return sum(int(left.ne(right).sum()) for left, right in zip(first, second, strict=True))
+        return run_chain(pipeline, batch, [CPU] * len(pipeline.stages), has_backward=False).outputs[-1]
 
 
 def _count_scored_labels(pipeline: Pipeline, loss: Loss, batch: Batch) -> tuple[float, int, int]:
@@ -111,14 +172,43 @@ def _count_scored_labels(pipeline: Pipeline, loss: Loss, batch: Batch) -> tuple[
     return count, value_count, sum(len(row) for call in recorder.calls for row in list_targets(call))
 
 
+class _ConstantRecorder(TorchFunctionMode):
+    """Collects each `ignore_index`, and each whole number with which a tensor is compared."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.values: dict[int, None] = {}
+
+    def __torch_function__(
+        self, func: Callable[..., Any], types: object, args: Sequence[Any] = (), kwargs: dict[str, Any] | None = None
+    ) -> Any:
+        is_comparison = getattr(func, "__name__", "") in _COMPARISON_NAMES and len(args) == 2
+        value = args[1] if is_comparison else (kwargs or {}).get("ignore_index")
+        if type(value) in (int, float) and value and float(value).is_integer() and abs(value) < 2**31:
+            self.values[int(value)] = None
+        return func(*args, **kwargs or {})
+
+
+class _MaskedLogitCheck(TorchFunctionMode):
+    has_masked_logit = False
+
+    def __torch_function__(
+        self, func: Callable[..., Any], types: object, args: Sequence[Any] = (), kwargs: dict[str, Any] | None = None
+    ) -> Any:
+        if any(word in getattr(func, "__name__", "") for word in ("softmax", "attention")):
+            tensors = (item for item in (*args, *(kwargs or {}).values()) if isinstance(item, torch.Tensor))
+            self.has_masked_logit |= any(((item.float() / _MASKED_LOGIT - 1).abs() < 0.01).any() for item in tensors)
+        return func(*args, **kwargs or {})
+
+
 class _CtcTargetCheck(TorchFunctionMode):
-    """PyTorch's CTC loss does not check its targets, and accesses other memory for a negative one."""
+    """PyTorch's CTC loss does not check its targets, and accesses other memory for one that is no class."""
 
     def __torch_function__(
         self, func: Callable[..., Any], types: object, args: Sequence[Any] = (), kwargs: dict[str, Any] | None = None
     ) -> Any:
         if func is functional.ctc_loss:
-            rows = list_targets(inspect.getcallargs(func, *args, **kwargs or {}))
-            if any(token < 0 for row in rows for token in row):
-                raise IndexError("a CTC target is negative")
+            call = inspect.getcallargs(func, *args, **kwargs or {})
+            if any(not 0 <= token < call["log_probs"].shape[-1] for row in list_targets(call) for token in row):
+                raise IndexError("a CTC target is no class")
         return func(*args, **kwargs or {})

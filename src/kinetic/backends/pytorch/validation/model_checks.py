@@ -53,7 +53,7 @@ from kinetic.backends.pytorch.validation.state_checks import StateChecker, list_
 from kinetic.backends.signature import encode_signatures
 from kinetic.data.factory.dataset import FactoryDataset
 from kinetic.errors import ConfigError
-from kinetic.interfaces import Batch, ModelProfile
+from kinetic.interfaces import IGNORED_LABEL, Batch, ModelProfile
 from kinetic.job.user_process import count_threads
 from kinetic.learning.optimizer import estimate_state_bytes
 
@@ -148,9 +148,11 @@ class ModelValidator:
     def _record_padding(self) -> None:
         if isinstance(self._dataset, FactoryDataset):
             values = self._dataset.padding_values
+            is_masked = values.get("labels") == IGNORED_LABEL
+            names = values.keys() - {"features", "labels" if is_masked else None}
             self._builder.update_chain(
-                masks_label_padding="labels" in values and self._dataset.pads_labels,
-                extra_padding={name: values[name] for name in values.keys() - {"features", "labels"}},
+                masks_label_padding=is_masked and self._dataset.pads_labels,
+                extra_padding={name: values[name] for name in names},
             )
 
     def _run_batches(self, pipeline: Pipeline, batches: dict[range, Batch]) -> list[DryRun]:

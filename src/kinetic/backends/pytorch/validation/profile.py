@@ -60,7 +60,7 @@ class ChainProfile(Struct, frozen=True, kw_only=True):
     is_time_last: bool = False  # whether the features are channel-first
     has_blank: bool = False  # whether the loss takes the label 0 for the blank of CTC
     masks_label_padding: bool = False  # whether the loss gets -100 instead of 0 where Kinetic has padded
-    extra_padding: dict[str, int] = {}  # by extra input: the value that it gets there, if that is not 0
+    extra_padding: dict[str, int] = {}  # by array: any other value that it gets there instead of 0
     count_estimate: tuple[str, float] = ("examples", 1.0)  # for a loss that takes the batch; see `fit_count_estimate`
     output_layouts: list[OutputLayout] = []  # for such a loss, of each output of the last stage
     has_frame_values: bool = False  # whether the target vector of an example holds one float for each frame
