@@ -4,11 +4,9 @@ from functools import partial
 
 import numpy as np
 import pytest
-from pyroaring import BitMap
 
 from kinetic.data.digest import digest_batches
 from kinetic.interfaces import Batch
-from kinetic.protocol.ledger import decode_ids, encode_ids
 from tests.known_bugs.support import PromiseError, check_promise
 from tests.simulation.scenario import create_cluster
 
