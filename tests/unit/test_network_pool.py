@@ -131,6 +131,22 @@ def test_close_does_not_wait_for_a_large_message(loopback):
     assert connect_pair(loopback, dialer, acceptor)[0].link.connection is not first.link.connection
 
 
+def test_link_that_closes_during_the_handshake_leaves_its_connection_to_the_next(loopback):
+    dialer, acceptor = loopback.add_endpoint(), loopback.add_endpoint()
+
+    def open_and_close_link():
+        link = dialer.network.open_pooled_link(acceptor.network.address)
+        link.send(Backward(0, bytes(1 << 20), None))
+        link.send(Receipt(1))
+        link.close()
+        return link
+
+    closed_link = loopback.call(open_and_close_link)
+    first, second = connect_pair(loopback, dialer, acceptor)
+    assert first.link.connection is closed_link.connection
+    assert (acceptor.accepted, second.messages) == ([second], [Receipt(0)])
+
+
 def test_idle_connection_sends_nothing_and_outlasts_the_timeout(loopback):
     loopback.options["failure_timeout_seconds"] = 0.8
     dialer, acceptor = loopback.add_endpoint(), loopback.add_endpoint()

@@ -132,6 +132,11 @@ class Connection(asyncio.BufferedProtocol):
 
     def close_link(self) -> None:
         """Keep the connection, unless a large message would have to be completed in either direction."""
+        if self.is_pooled and not self._is_authenticated:  # Nothing was written, and the next link needs the handshake.
+            self._detach_link()
+            self._parts.clear()
+            self._frames = bytearray()
+            return
         self.flush()
         if not (self.is_drained and self._is_reusable()) or self._reader.missing_bytes > _SLICE_BYTES:
             self.close()

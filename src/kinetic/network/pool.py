@@ -9,7 +9,7 @@ from collections.abc import Callable
 
 from kinetic.network.connection import Connection
 
-UNUSED_COUNT_MAX = 48
+UNUSED_COUNT_MAX = 128  # for two stages of 20 replicas and as many standbys, in the own role and as a standby
 UNUSED_SECONDS_MAX = 300.0
 
 
