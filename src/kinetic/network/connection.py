@@ -216,9 +216,9 @@ class Connection(asyncio.BufferedProtocol):
         self._idle_ticks = 0
         for _ in range(_SLICES_PER_ITERATION):
             pieces, free_bytes = [], _SLICE_BYTES
-            while parts and free_bytes:
+            while parts and free_bytes > 0:
                 part = parts.popleft()
-                if len(part) > free_bytes:
+                if len(part) > free_bytes + _SLICE_BYTES // 2:  # A shorter rest is not worth a write and a packet.
                     parts.appendleft(part[free_bytes:])
                     part = part[:free_bytes]
                 pieces.append(part)
