@@ -9,7 +9,8 @@ from kinetic.native import matrices
 from tests.dense_support import decode_boundary, encode_boundary
 
 WIDTH, CLASS_COUNT, FEATURE_COUNT = 19, 5, 7
-SHAPES = (38, WIDTH + 1), (WIDTH, 38), (9, WIDTH + 1), (WIDTH, 9), (CLASS_COUNT, WIDTH), (WIDTH, FEATURE_COUNT)
+HEAD_SHAPES = (9, WIDTH + 1), (WIDTH, 9), (CLASS_COUNT, WIDTH), (11, WIDTH + 1), (WIDTH, 11)
+SHAPES = (38, WIDTH + 1), (WIDTH, 38), *HEAD_SHAPES, (WIDTH, FEATURE_COUNT)
 
 
 def draw_array(*shape):
@@ -36,7 +37,7 @@ def create_arguments(row_count, labels=None):
 
 def compute_results(row_count, source, allows_packing):
     weights = draw_matrices()
-    for up in (weights.up, weights.head_up):  # no unit is near its threshold, where rounding would switch it
+    for up in (weights.up, weights.head_up, weights.second_up):  # no unit is near its threshold, where rounding would switch it
         up[:, -1] = np.resize([8, -8], len(up))
     arguments = create_arguments(row_count, draw_array(row_count, CLASS_COUNT) if source == "targets" else None)
     if source == "gradient":

@@ -10,11 +10,13 @@ import numpy as np
 
 from kinetic.interfaces import Tensors
 from kinetic.learning.layout import Array, copy_tensors
+from kinetic.learning.wire import add_items, sum_products
 
 _MEMORY_DELAYS = 6.0  # the time constant, in delays; shorter ones oscillate, and longer ones lag
 _MEMORY_STEPS_MIN = 150.0
 # A later correction loses weight in proportion, because corrections form a feedback loop with that delay.
 FULL_WEIGHT_STEPS = 250.0
+_SLOW_MEMORY_RATIO, _SLOW_WEIGHT = 8.0, 2.0  # of `SlowAverage`: its time constant over the filter's, and its weight
 
 
 class CorrectionFilter:
@@ -42,7 +44,7 @@ class CorrectionFilter:
 
     def count_arrival(self, row_count: float, weight: float, delay_steps: float) -> float:
         """Count a gradient, and return the weight of its correction: `weight`, reduced for `delay_steps`."""
-        weight *= FULL_WEIGHT_STEPS / max(FULL_WEIGHT_STEPS, delay_steps)
+        weight *= _compute_delay_weight(delay_steps)
         self._arrived_rows += row_count
         self.weighted_rows += weight * row_count
         self._correction_rows += row_count
@@ -94,6 +96,41 @@ class CorrectionFilter:
     def _get_vectors(self) -> dict[str, Array]:
         prefix = f"predictor/{self._name}"
         return {f"{prefix}/estimates": self.estimates, f"{prefix}/corrections": self.corrections}
+
+
+class SlowAverage:
+    """A long moving average of a stage's true gradients, which is added to a filter's corrections in each step.
+
+    A head resists any change of `weights` until the bias has followed, so the filter's time constant limits the
+    progress along the true gradient. A shorter one oscillates. This average raises the gain only at low frequencies.
+    """
+
+    def __init__(self, weights: Array) -> None:
+        self._weights, self._average = weights, np.zeros_like(weights)
+        self._rate = np.array([_compute_release_rate(0.0) / _SLOW_MEMORY_RATIO])
+
+    def add_gradient(self, items: Array, weight: float, delay_steps: float) -> None:
+        self._rate[0] = rate = _compute_release_rate(delay_steps) / _SLOW_MEMORY_RATIO
+        add_items(self._average, items, rate * weight * _compute_delay_weight(delay_steps))
+
+    def advance_step(self, corrections: Array, step_fraction: float) -> None:
+        """Add to `corrections`. The component along the weights is removed, since it would cancel the weight decay."""
+        self._average *= 1 - self._rate.item()
+        if square_sum := sum_products(self._weights, self._weights):
+            add_items(self._average, self._weights, -sum_products(self._average, self._weights) / square_sum)
+        add_items(corrections, self._average, _SLOW_WEIGHT * step_fraction)
+
+    def dump_state(self) -> Tensors:
+        return {"predictor/slow_average/gradient": self._average, "predictor/slow_average/rate": self._rate}
+
+    def load_state(self, state: Tensors) -> None:
+        """A state without the average starts from zero."""
+        arrays = self.dump_state()
+        copy_tensors(arrays | state, arrays)
+
+
+def _compute_delay_weight(delay_steps: float) -> float:
+    return FULL_WEIGHT_STEPS / max(FULL_WEIGHT_STEPS, delay_steps)
 
 
 def _compute_release_rate(delay_steps: float) -> float:

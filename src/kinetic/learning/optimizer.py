@@ -12,6 +12,7 @@ from kinetic.interfaces import Arrival, LeadLimit, Tensors
 from kinetic.learning.adamw import AdamW, Updater
 from kinetic.learning.divergence import STATE_NAME as _DIVERGENCE_NAME
 from kinetic.learning.divergence import DivergenceDetector, read_detector_state
+from kinetic.learning.filters import SlowAverage
 from kinetic.learning.layout import Array, Layout, copy_tensors
 from kinetic.learning.lead import LeadController
 from kinetic.learning.limiter import GradientLimiter
@@ -68,6 +69,7 @@ class StageParameters:
     loss_scale_range: tuple[float, float] = (0.0, math.inf)  # see `select_scale_range`
     has_exact_vectors: bool = False  # whether `encode_exact_values` is used
     has_sparse_gradients: bool = False  # see `SyntheticRule`
+    has_slow_average: bool = False  # see `SlowAverage`
     progress_scale: float = 1.0  # see `compute_progress_scale`
     head_rate_max: float = math.inf
     has_summed_loss: bool = False  # then a step's gradient is not divided by its rows; the reported loss still is
@@ -166,6 +168,7 @@ class FlatOptimizer:
                 is_trusted=stage.has_random_weights,
                 is_held=stage.is_held,
                 has_sparse_gradients=stage.has_sparse_gradients,
+                slow_average=SlowAverage(self._weights) if stage.has_slow_average else None,
             )
         self._late_flags = [False] * len(layout.shapes)  # which parameters got a late gradient since the step
         self._averages = _Averages(

@@ -16,7 +16,8 @@ does not follow its head has a = 0, and c = 1 up to the delay that its `LeadCont
 whose lead is within that delay over sqrt(cosine), and up to twice that lead a and c lie between the two cases.
 
 The built-in model from random weights counts every cosine as 1. Its early stages' cosines fall as the chain's loss gets
-far below their heads', and any partial trust would then keep it from falling further (journal/full-run-loss.md).
+far below their heads', and any partial trust would then keep it from falling further (journal/full-run-loss.md). With
+SOAP, its first filter also takes a `SlowAverage` of the true gradients.
 """
 
 import math
@@ -26,7 +27,7 @@ import numpy as np
 
 from kinetic import native
 from kinetic.interfaces import Arrival, Tensors
-from kinetic.learning.filters import CorrectionFilter
+from kinetic.learning.filters import CorrectionFilter, SlowAverage
 from kinetic.learning.layout import Array, copy_tensors
 from kinetic.learning.sums import Statistics
 from kinetic.learning.threads import call_on_slices
@@ -107,8 +108,10 @@ class SyntheticRule:
         is_trusted: bool,
         is_held: bool = False,
         has_sparse_gradients: bool = False,
+        slow_average: SlowAverage | None = None,
     ) -> None:
         self._size, self._true_weight, self._has_sparse_gradients = size, true_weight, has_sparse_gradients
+        self._slow_average = slow_average
         self._ramp_steps = HELD_BIAS_RAMP_STEPS if is_held else BIAS_RAMP_STEPS
         self._first, self._second = CorrectionFilter(size, "first_filter"), CorrectionFilter(size, "second_filter")
         self._arrival_sum, self._arrivals = np.zeros(size, np.float32), _Arrivals()
@@ -145,6 +148,8 @@ class SyntheticRule:
     def add_feedback(self, items: Array, statistics: Statistics, arrival: Arrival, step_rows: float) -> None:
         """Split a sum of true gradients by the estimates that the ledgers counted."""
         delay_steps, weight = get_delay_steps(arrival), self._true_weight * _compute_replay_weight(arrival)
+        if self._slow_average:
+            self._slow_average.add_gradient(items, weight, delay_steps)
         first_rows = statistics.row_count
         if arrival.interim_count:
             second_rows = self._second.awaiting_rows
@@ -208,6 +213,8 @@ class SyntheticRule:
             bias_factor * item.compute_release_weight(statistics.row_count) for item in (first, second)
         )
         estimate_share, subtracted_share, release_share = first.advance_step(arrival_share, synthetic_share)
+        if self._slow_average:
+            self._slow_average.advance_step(first.corrections, synthetic_share)
         call_on_slices(
             native.mix_gradient,
             *(gradient, first.estimates, self._arrival_sum, first.corrections),
@@ -224,6 +231,8 @@ class SyntheticRule:
     def dump_state(self) -> Tensors:
         scalars = [*astuple(self.first_agreement), *astuple(self.true_agreement), *astuple(self._arrivals)]
         state = {_SCALARS_NAME: np.array(scalars), _ARRIVALS_NAME: self._arrival_sum}
+        if self._slow_average:
+            state |= self._slow_average.dump_state()
         return state | self._first.dump_state() | self._second.dump_state()
 
     def load_state(self, state: Tensors) -> None:
@@ -238,6 +247,8 @@ class SyntheticRule:
         self._arrivals = _Arrivals(*scalars[8:])
         self._first.load_state(state)
         self._second.load_state(state)
+        if self._slow_average:
+            self._slow_average.load_state(state)
 
     def load_bias(self, bias: Array, delay_steps: float, step_rows: float) -> None:
         self._first.load_bias(bias, delay_steps, step_rows)

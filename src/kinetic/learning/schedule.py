@@ -11,6 +11,7 @@ HEAD_WARMUP_STEPS = 200
 LOOKAHEAD_STEPS, SYNTHETIC_LOOKAHEAD_STEPS = 4.0, 2.0
 _HEAD_RATE_RATIO, _HEAD_RATE_MIN, _HEAD_RATE_MAX = 8.0, 0.002, 0.01
 _OUTPUT_RATE_MAX = 0.024
+_DEPTH_RATE_STAGES = 4.0  # the count of later stages that halves the first stage's rate
 _NARROW_WIDTH_MAX, _NARROW_RATE = 256, 0.016
 _SMALL_HEAD_RATE_SCALE = 1.6  # below 25,600 parameters, the limit rises with the inverse of the width
 
@@ -84,6 +85,16 @@ def get_output_rate_factor(training: TrainingSettings, rate_max: float) -> float
     if training.rule != "synthetic":
         return 1.0
     return min(_HEAD_RATE_RATIO, max(1.0, min(rate_max, _OUTPUT_RATE_MAX) / training.learning_rate))
+
+
+def compute_depth_rate_factor(stage: int, stage_count: int) -> float:
+    """Return the factor on the learning rate, but not on the weight decay, of a built-in stage with SOAP.
+
+    An early head lacks most of the later stages' capacity. At the full rate its stage learns features that suit only
+    that head, and every later stage and head must follow each of its steps (journal/deep-chains.md).
+    """
+    later_count = stage_count - 1 - stage
+    return math.pow(1 + (stage_count - 1) / _DEPTH_RATE_STAGES, -later_count / max(1, stage_count - 1))
 
 
 def select_lookahead_steps(training: TrainingSettings, default_steps: float) -> float:

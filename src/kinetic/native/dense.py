@@ -20,8 +20,8 @@ NORM_EPSILON = 1e-6
 BLOCK_ROW_COUNT = 64  # of an encoded boundary
 # The rows of `workspace`. A branch takes three: its normalized input, that input's scales, and its hidden layer.
 _X, _TEMPORARY, _GRADIENT, _HIDDEN_GRADIENT, _NORMALIZED, _SCALE, _SUMS, _TRANSPOSED, _LEFT, _RIGHT = range(10)
-_BLOCK, _HEAD, WORKSPACE_ROW_COUNT = 10, 13, 16
-PACKED_ROW_COUNT = 10  # of `packed`: five weight matrices and their transposes
+_BLOCK, _HEAD, _SECOND_BLOCK, WORKSPACE_ROW_COUNT = 10, 13, 16, 19
+PACKED_ROW_COUNT = 14  # of `packed`: seven weight matrices and their transposes
 
 
 class _Memory(NamedTuple):
@@ -126,6 +126,15 @@ def _backpropagate_branch(memory: _Memory, branch: _Branch, gradient_WR: Array, 
     return gradient_HR
 
 
+def _backpropagate_input(memory: _Memory, branch: _Branch, gradient_HR: Array, gradient_WR: Array) -> Array:
+    """Return the gradient of a residual block's input, from those before its ReLU and of its output."""
+    result_WR = _multiply_weights(memory, branch.up.transposed, gradient_HR, _X, Epilogue.NONE, gradient_WR)
+    sums_R = memory.workspace[_SUMS][: len(branch.scale_R)]
+    native.backpropagate_norm(result_WR, branch.normalized_WR, branch.scale_R, sums_R)
+    native.add_matrix(result_WR, gradient_WR)
+    return result_WR
+
+
 def _backpropagate_loss(
     memory: _Memory, out: _Linear, x_WR: Array, labels_R: Array, targets_RC: Array, epilogue: int
 ) -> tuple[float, Array]:
@@ -159,11 +168,15 @@ def run_dense_pass(
     head_up: "MutableMatrix",
     head_down: "MutableMatrix",
     out: "MutableMatrix",
+    second_up: "MutableMatrix",
+    second_down: "MutableMatrix",
     up_gradient: "MutableMatrix",
     down_gradient: "MutableMatrix",
     head_up_gradient: "MutableMatrix",
     head_down_gradient: "MutableMatrix",
     out_gradient: "MutableMatrix",
+    second_up_gradient: "MutableMatrix",
+    second_down_gradient: "MutableMatrix",
     input_gradient: "MutableMatrix",
     square_sums: "MutableVector",
     workspace: "MutableMatrix",
@@ -177,9 +190,10 @@ def run_dense_pass(
     The first four are encoded boundaries, whose items have `activation_bytes` or `gradient_bytes`. `square_sums` gets
     the sums of squares of `output` and of `x_gradient`.
 
-    The gradient is that of the loss of the layer `out`, which follows a head if `head_up` is given. Without `out` it is
-    `output_gradient`. `input_gradient` is that of the layer that projected `features_RF` to `x`. The loss is the
-    squared error if there are `targets_RC`. With `packed`, the operands of the products are rounded to 16 bits.
+    The gradient is that of the loss of the layer `out`, which follows a head if `head_up` is given, and that head's
+    second block if `second_up` is. Without `out` it is `output_gradient`. `input_gradient` is that of the layer that
+    projected `features_RF` to `x`. The loss is the squared error if there are `targets_RC`. With `packed`, the operands
+    of the products are rounded to 16 bits.
     """
     if chunk_rows < 1 or len(workspace) != WORKSPACE_ROW_COUNT or len(packed) not in (0, PACKED_ROW_COUNT):
         raise ValueError
@@ -194,11 +208,13 @@ def run_dense_pass(
     head_up_layer = _create_linear(head_up, head_up_gradient, packed[4:], 1)
     head_down_layer = _create_linear(head_down, head_down_gradient, packed[6:], 0)
     out_layer = _create_linear(out, out_gradient, packed[8:], 0)
+    second_up_layer = _create_linear(second_up, second_up_gradient, packed[10:], 1)
+    second_down_layer = _create_linear(second_down, second_down_gradient, packed[12:], 0)
     for start in range(0, row_count, chunk_rows):
         stop, epilogue = min(start + chunk_rows, row_count), Epilogue.ADD if start else Epilogue.NONE
         values_WR, sums_R = view_matrix(workspace[_X], width, stop - start), workspace[_SUMS][: stop - start]
         native.decode_boundary(values_WR, x, activation_bytes, start)
-        head = block = _evaluate_branch(memory, up_layer, down_layer, values_WR, _BLOCK)
+        second = head = block = _evaluate_branch(memory, up_layer, down_layer, values_WR, _BLOCK)
         if len(output) or len(out):
             left = block.down.weights
             values_WR = _multiply_weights(memory, left, block.hidden_HR, _TEMPORARY, Epilogue.ADD, values_WR)
@@ -208,6 +224,9 @@ def run_dense_pass(
             head = _evaluate_branch(memory, head_up_layer, head_down_layer, values_WR, _HEAD)
             left = head.down.weights
             values_WR = _multiply_weights(memory, left, head.hidden_HR, _TEMPORARY, Epilogue.ADD, head.normalized_WR)
+        if len(second_up):
+            second = _evaluate_branch(memory, second_up_layer, second_down_layer, values_WR, _SECOND_BLOCK)
+            values_WR = _multiply_weights(memory, second.down.weights, second.hidden_HR, _X, Epilogue.ADD, values_WR)
         if len(out):
             labels, targets = labels_R[start:stop], targets_RC[start:stop]
             loss, gradient_WR = _backpropagate_loss(memory, out_layer, values_WR, labels, targets, epilogue)
@@ -217,15 +236,16 @@ def run_dense_pass(
             native.decode_boundary(gradient_WR, output_gradient, gradient_bytes, start)
         else:
             continue
+        if len(second_up):
+            gradient_HR = _backpropagate_branch(memory, second, gradient_WR, epilogue)
+            gradient_WR = _backpropagate_input(memory, second, gradient_HR, gradient_WR)
         if len(head_up):
             gradient_HR, left = _backpropagate_branch(memory, head, gradient_WR, epilogue), head.up.transposed
             gradient_WR = _multiply_weights(memory, left, gradient_HR, _TEMPORARY, Epilogue.ADD, gradient_WR)
             native.backpropagate_norm(gradient_WR, head.normalized_WR, head.scale_R, sums_R)
-        gradient_HR, left = _backpropagate_branch(memory, block, gradient_WR, epilogue), block.up.transposed
+        gradient_HR = _backpropagate_branch(memory, block, gradient_WR, epilogue)
         if len(x_gradient) or len(input_gradient):
-            result_WR = _multiply_weights(memory, left, gradient_HR, _X, Epilogue.NONE, gradient_WR)
-            native.backpropagate_norm(result_WR, block.normalized_WR, block.scale_R, sums_R)
-            native.add_matrix(result_WR, gradient_WR)
+            result_WR = _backpropagate_input(memory, block, gradient_HR, gradient_WR)
             if len(x_gradient):
                 square_sums[1] += native.encode_boundary(result_WR, x_gradient, gradient_bytes, start)
             if len(input_gradient):  # It is never packed, because the features may have very different scales.

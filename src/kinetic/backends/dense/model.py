@@ -17,7 +17,12 @@ from kinetic.learning.divergence import select_scale_range
 from kinetic.learning.layout import Array, Layout
 from kinetic.learning.optimizer import FlatOptimizer, StageParameters, estimate_state_bytes
 from kinetic.learning.predictions import PredictionSummary
-from kinetic.learning.schedule import compute_progress_scale, compute_readout_rate_max, get_output_rate_factor
+from kinetic.learning.schedule import (
+    compute_depth_rate_factor,
+    compute_progress_scale,
+    compute_readout_rate_max,
+    get_output_rate_factor,
+)
 from kinetic.learning.settings import ModelSettings, PredictorSettings, TrainingSettings
 from kinetic.learning.soap import estimate_rotation_bytes
 
@@ -44,6 +49,9 @@ class DenseModel:
         self.stage_count, self._target_variance = model.stages, target_variance
         self._weights_path = model.initial_weights if reads_initial_weights else None
         self._model, self._training, self._predictor, self._dataset = model, training, predictor, dataset
+        # Heads of two blocks, a slow average, and rates that rise along the chain (journal/deep-chains.md)
+        is_synthetic_soap = training.rule == "synthetic" and training.optimizer == "soap"
+        self._has_large_step_rule = is_synthetic_soap and model.initial_weights is None
 
     @property
     def profile(self) -> ModelProfile:
@@ -71,6 +79,10 @@ class DenseModel:
     def create_optimizer(self, stage: int, state: Tensors | None) -> FlatOptimizer:
         layout, head_layout = self._create_layout(stage), self._create_head_layout(stage)
         rate_max = compute_readout_rate_max(self._training, self._model.width)
+        depth_factor = compute_depth_rate_factor(stage, self.stage_count) if self._has_large_step_rule else 1.0
+        rate_factors = dict.fromkeys(layout.shapes, depth_factor)
+        if self.stage_count > 1:
+            rate_factors["output"] = get_output_rate_factor(self._training, rate_max)
         parameters = StageParameters(
             layout,
             head_layout,
@@ -82,13 +94,15 @@ class DenseModel:
             has_trained_weights=self._model.initial_weights is not None,
             is_held=self._model.initial_weights is not None,  # new heads and a new chain share their output matrix
             is_normalized=False,  # it raises this model's loss by up to 6% at long delays (journal/learning-trust.md)
-            rate_factors={"output": get_output_rate_factor(self._training, rate_max)} if self.stage_count > 1 else None,
+            rate_factors=rate_factors,
+            has_slow_average=self._has_large_step_rule,
             head_rate_max=rate_max,
             loss_scale_range=select_scale_range(self._target_variance, has_own_loss=False),
             progress_scale=compute_progress_scale(self._dataset),
         )
-        if state and head_layout.size and not self._predictor.hidden_width:
-            state = head.widen_saved_head(state, head_layout, self._training.seed)
+        if state and head_layout.size:
+            allows_widening = not self._predictor.hidden_width
+            state = head.migrate_saved_head(state, head_layout, self._training.seed, allows_widening=allows_widening)
         return FlatOptimizer(parameters, self._training, self._predictor, state)
 
     def evaluate(
@@ -134,7 +148,9 @@ class DenseModel:
             return Layout({})
         narrow_width = min(2 * self._model.width, head.NARROW_HIDDEN_WIDTH_MAX)
         hidden_width = self._predictor.hidden_width or max(narrow_width, head.select_hidden_width(self._model.width))
-        return head.create_head_layout(self._model.width, hidden_width, self._dataset.class_count)
+        return head.create_head_layout(
+            self._model.width, hidden_width, self._dataset.class_count, has_second_block=self._has_large_step_rule
+        )
 
     def _create_weights(self, stage: int, layout: Layout) -> Array:
         if self._weights_path is not None:

@@ -29,6 +29,8 @@ class Matrices(NamedTuple):
     head_up: Array = EMPTY
     head_down: Array = EMPTY
     out: Array = EMPTY
+    second_up: Array = EMPTY  # of the head's second block
+    second_down: Array = EMPTY
     input: Array = EMPTY
 
 

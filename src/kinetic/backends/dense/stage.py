@@ -96,9 +96,9 @@ class _ParameterViews:
         head_buffer = self.buffer[layout.size :]
         views = layout.split_buffer(self.buffer)
         up, down, *_ = views.values()
-        head_up, head_down, out = head_layout.list_views(head_buffer) or (EMPTY, EMPTY, views.get("output", EMPTY))
+        head_views = head_layout.list_views(head_buffer) or [EMPTY, EMPTY, views.get("output", EMPTY)]
         self.block = Matrices(up, down, input=views.get("input", EMPTY))
-        self.with_loss = self.block._replace(head_up=head_up, head_down=head_down, out=out)
+        self.with_loss = Matrices(up, down, *head_views)._replace(input=self.block.input)
         self.stage_vectors, self.head_vectors = layout.list_vectors(self.buffer), head_layout.list_vectors(head_buffer)
         self.weights: Weights | None = None
 
