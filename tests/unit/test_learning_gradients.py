@@ -32,8 +32,10 @@ def compute_loss_sum(outputs, labels):
     return functional.cross_entropy(outputs, labels.long(), reduction="sum")
 
 
-def compute_head_loss(x, labels, up, down, out):
-    return compute_loss_sum(normalize_rows(normalize_rows(x) + apply_branch(x, up, down)) @ out.T, labels)
+def compute_head_loss(x, labels, up, down, out, *second_block):
+    x = normalize_rows(x) + apply_branch(x, up, down)
+    x = x + apply_branch(x, *second_block) if second_block else x
+    return compute_loss_sum(normalize_rows(x) @ out.T, labels)
 
 
 def convert_arrays(arrays):
@@ -50,8 +52,10 @@ def assert_close(actual, expected, tolerance=1e-4):
 
 
 @pytest.mark.parametrize("is_regression", [False, True])
-def test_head_gradients_match_autograd(is_regression):
-    generator, layout = np.random.default_rng(0), head.create_head_layout(WIDTH, 6, CLASS_COUNT)
+@pytest.mark.parametrize("has_second_block", [False, True])
+def test_head_gradients_match_autograd(is_regression, has_second_block):
+    layout = head.create_head_layout(WIDTH, 6, CLASS_COUNT, has_second_block=has_second_block)
+    generator = np.random.default_rng(0)
     parameters = layout.list_views(0.3 * generator.standard_normal(layout.size, np.float32))
     x_WR, flat = generator.standard_normal((WIDTH, ROW_COUNT), np.float32), np.empty(layout.size, np.float32)
     labels = ToyDataset(is_regression).read_microbatches(range(1)).labels

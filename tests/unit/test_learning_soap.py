@@ -7,6 +7,7 @@ from kinetic.config import load_config
 from kinetic.errors import ConfigError
 from kinetic.job.record import create_job_model
 from kinetic.learning.adamw import AdamW
+from kinetic.learning.filters import SlowAverage
 from kinetic.learning.layout import Layout
 from kinetic.learning.schedule import StepRate
 from kinetic.learning.soap import Soap, remove_rotations
@@ -69,6 +70,7 @@ def test_a_saved_state_continues_under_the_other_optimizer(saved_optimizer, opti
     chain = train_chain(build_model(3, optimizer=saved_optimizer), 200, 5, 400)
     saved_loss, model = evaluate_chain(chain)["loss"], build_model(3, optimizer=optimizer)
     chain.optimizers = [model.create_optimizer(index, copy_state(item)) for index, item in enumerate(chain.optimizers)]
+    chain.stages = [model.create_stage(index) for index in range(3)]  # their heads have another block count
     for _ in range(100):
         chain.run_step()
     assert evaluate_chain(chain)["loss"] < 0.95 * saved_loss
@@ -101,3 +103,24 @@ def test_large_steps_use_soap_by_default(overrides, is_soap):
 def test_soap_is_refused_for_a_pytorch_model():
     with pytest.raises(ConfigError, match="create_optimizer"):
         build_model(2, model={"factory": "package:function"}, optimizer="soap")
+
+
+def test_a_saved_head_of_one_block_gets_a_second_one_without_an_output():
+    """Release 0.4.0 saved such a head with SOAP too, and no slow average."""
+    saved = copy_state(train_chain(build_model(3, optimizer="adamw"), 50, 5, 400).optimizers[0])
+    state = build_model(3, optimizer="soap").create_optimizer(0, saved).dump_state()
+    for name in ("predictor/up", "predictor/down", "predictor/out"):
+        np.testing.assert_array_equal(state[name], saved[name])
+    moments = saved["optimizer/predictor_moments"]
+    np.testing.assert_array_equal(state["optimizer/predictor_moments"][:, : moments.shape[1]], moments)
+    assert state["optimizer/predictor_counts"].tolist() == [50] * 5
+    assert state["predictor/second_up"].any() and not state["predictor/second_down"].any()
+    assert not state["predictor/slow_average/gradient"].any()
+
+
+def test_the_slow_average_adds_twice_a_lasting_gradient_without_its_component_along_the_weights():
+    average, gradient = SlowAverage(np.array([3, 0], np.float32)), np.array([5, 1], np.float32)
+    for _ in range(10_000):
+        average.add_gradient(gradient, 1.0, 10.0)
+        average.advance_step(corrections := np.zeros(2, np.float32), 1.0)
+    np.testing.assert_allclose(corrections, [0, 2], atol=0.01)
