@@ -37,7 +37,11 @@ def create_arguments(row_count, labels=None):
 
 def compute_results(row_count, source, allows_packing):
     weights = draw_matrices()
-    for up in (weights.up, weights.head_up, weights.second_up):  # no unit is near its threshold, where rounding would switch it
+    for up in (
+        weights.up,
+        weights.head_up,
+        weights.second_up,
+    ):  # no unit is near its threshold, where rounding would switch it
         up[:, -1] = np.resize([8, -8], len(up))
     arguments = create_arguments(row_count, draw_array(row_count, CLASS_COUNT) if source == "targets" else None)
     if source == "gradient":

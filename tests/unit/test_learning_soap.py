@@ -1,8 +1,12 @@
 """SOAP: its steps, its saved state, and the jobs that use it by default."""
 
+from pathlib import Path
+
 import numpy as np
 import pytest
 
+import benchmarks
+from benchmarks.quality.tasks import open_task
 from kinetic.config import load_config
 from kinetic.errors import ConfigError
 from kinetic.job.record import create_job_model
@@ -124,3 +128,9 @@ def test_the_slow_average_adds_twice_a_lasting_gradient_without_its_component_al
         average.add_gradient(gradient, 1.0, 10.0)
         average.advance_step(corrections := np.zeros(2, np.float32), 1.0)
     np.testing.assert_allclose(corrections, [0, 2], atol=0.01)
+
+
+def test_the_passes_of_the_large_job_need_no_thread():
+    config = load_config(Path(benchmarks.__file__).parent / "multi_machine" / "large_job.toml", [])
+    model = create_job_model(config, open_task("teacher", None, 0, 256, 1), [], None)
+    assert all(model.is_brief(stage, 256 * config.cluster.batch_microbatches) for stage in range(48))

@@ -26,8 +26,8 @@ from kinetic.learning.schedule import (
 from kinetic.learning.settings import ModelSettings, PredictorSettings, TrainingSettings
 from kinetic.learning.soap import estimate_rotation_bytes
 
-# A pass makes about 3 multiply-adds for each parameter and frame: 7 ms at 50 GFLOP/s. A step takes about 10 ns each.
-_BRIEF_PRODUCT_MAX, _BRIEF_PARAMETER_COUNT_MAX = 60_000_000, 500_000
+# A pass makes about 3 multiply-adds for each parameter and frame: 10 ms at 50 GFLOP/s. A step takes about 10 ns each.
+_BRIEF_PRODUCT_MAX, _BRIEF_PARAMETER_COUNT_MAX = 80_000_000, 500_000
 _BRIEF_SOAP_PARAMETER_COUNT_MAX = 50_000
 
 
