@@ -47,3 +47,35 @@ def test_late_machines_keep_the_steps_of_a_record_that_was_restored_within_a_sho
         paths = (job.directory / name).glob("0/missed/*.safetensors")
         assert lost_commit.sha256 in [compute_checksum(path.read_bytes()) for path in paths]
     job.wait_for_progress()
+
+
+def test_job_continues_from_a_single_commit_that_its_record_has_lost(create_job, cluster_settings):
+    """Only the second stage's machines have seen the commit. The first stage's heartbeats confirm the store."""
+    settings = {"model.stages": 2, "cluster.replicas": 2, "cluster.durable_copies": 2, "cluster.move_workers": False}
+    job = create_job(cluster_settings | THROTTLED | settings | {"cluster.commit_seconds": 1})
+    wait_for_roster(job, machines := start_machines(job, "abcd"))
+    store, key, values = job.run.store, get_commit_record_key(1), {}
+    workers = [worker for worker in job.run.read_workers().values() if worker.stage == 1]
+    names = [worker.member.host for worker in workers]
+
+    def kill_holders_after_an_announcement():
+        """Return the lost commit and the record that has named its parent."""
+        with stop_processes([worker.pid for worker in workers]):
+            value = store.get_records([key])[key].value
+            term, number = (commit := msgspec.msgpack.decode(value, type=CommitRecord).commit).id
+            values[term, number] = value
+            paths = [job.directory / name / f"0/acknowledged/0001-{term}-{number}" for name in names]
+            if (term, number - 1) in values and all(path.exists() for path in paths):
+                kill_machines(machines, names)
+                return commit, values[term, number - 1]
+        return None
+
+    job.wait_for_progress()
+    lost_commit, old_value = wait_until(kill_holders_after_an_announcement, job.describe_state)
+    wait_until(lambda: store.swap_record(key, store.get_records([key])[key].revision, old_value))
+    start_machines(job, names)
+    records = job.wait_for_commit_records(lambda records: records[1].commit.id.term > lost_commit.id.term)
+    assert records[1].epoch and records[1].commit.state.step >= lost_commit.state.step
+    job.wait_for_progress()
+    assert not api.get_status(job.job_file).copy_warning
+    job.assert_audit_passes()

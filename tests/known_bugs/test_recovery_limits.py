@@ -2,8 +2,6 @@
 
 import pytest
 
-from kinetic.protocol.lineage import BRANCH_COUNT, extend_lineage, get_commit_lineage, select_forked_files
-from kinetic.protocol.records import CommitId, StageState
 from tests.known_bugs.support import PromiseError, check_promise
 from tests.simulation.copies import destroy_disks
 from tests.simulation.departures import remove_machines
@@ -46,23 +44,10 @@ def test_job_continues_from_every_saved_step_after_snapshots_of_the_store_and_tw
         raise
 
 
-@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 720: one lost commit looks like one in flight")
-def test_late_disk_keeps_a_single_lost_commit():
-    saved = extend_lineage(get_commit_lineage(None), CommitId(1, 1), "first")
-    lost, other = (extend_lineage(saved, CommitId(term, 1), f"term {term}") for term in (2, 3))
-    check_promise(select_forked_files({lost.id: StageState(lineage=lost)}, other), "the disk may delete the version")
-
-
-@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 720: a version names only its newest branches")
-def test_late_disk_keeps_lost_commits_after_any_number_of_branches():
-    saved = extend_lineage(get_commit_lineage(None), CommitId(1, 1), "first")
-    lost = extend_lineage(extend_lineage(saved, CommitId(2, 1), "lost"), CommitId(2, 2), None)
-    files = {lost.id: StageState(lineage=lost)}
-    saved = extend_lineage(saved, CommitId(3, 1), "term 3")
-    assert select_forked_files(files, saved)
-    for term in range(4, 4 + BRANCH_COUNT):
-        saved = extend_lineage(saved, CommitId(term, 1), f"term {term}")
-    check_promise(select_forked_files(files, saved), "the disk may delete the versions")
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 720: an unannounced commit looks like one in flight")
+def test_late_disk_keeps_a_single_lost_commit_although_it_has_failed_before_the_announcement(tmp_path):
+    fork_history(run := RunDirectory(tmp_path), 2, [20], 3, [21, 31])
+    check_promise(check_returned_disk(run, "c")[1], "the disk has deleted the version")
 
 
 @pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 912: a step record block names no branch")

@@ -1,12 +1,13 @@
 """One simulated run of a job: its machines, and the client that observes the store and exports checkpoints."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
 import msgspec
 
 from kinetic.protocol import restore
 from kinetic.protocol.ledger import decode_ids
+from kinetic.protocol.lineage import extend_branch_log, get_commit_lineage
 from kinetic.protocol.messages import Assign, Backward, Contribution, Forward, Report, Sync
 from kinetic.protocol.records import (
     COMMIT_RECORD_PREFIX,
@@ -77,6 +78,7 @@ class Cluster:
         self.network.on_send, self.network.on_receive = self._observe_send, self._observe_receipt
         self.store = Store(self.scheduler, random, self._handle_store_write)
         self.commit_records, self.first_leaders = {}, {}  # by stage; the latter has addresses
+        self.branch_logs = defaultdict(tuple)  # by stage, as the workers' periodic checks keep them
         self.disks = {}  # by worker id, discarded ones included
         self.checkpoints = []
         self.announced_cuts = set()  # also the advance cuts, which need no request
@@ -232,6 +234,7 @@ class Cluster:
 
     def _handle_commit_record(self, stage, commit_record):
         previous_commit_record, self.commit_records[stage] = self.commit_records.get(stage), commit_record
+        self.branch_logs[stage] = extend_branch_log(self.branch_logs[stage], get_commit_lineage(commit_record.commit))
         self.first_leaders.setdefault(stage, commit_record.leader.address)
         if (
             commit_record.leader.is_standby

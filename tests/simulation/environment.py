@@ -6,10 +6,11 @@ from functools import lru_cache
 
 import msgspec
 
-from kinetic.protocol.lineage import select_lost_files
-from kinetic.protocol.records import Roster
+from kinetic.protocol.lineage import select_forked_files, select_lost_files
+from kinetic.protocol.records import NO_COMMIT_ID, Roster
 from kinetic.protocol.recovery.state import STATE_KEY, DiskState, RecoveryState, decode_state
 from kinetic.protocol.version_format import (
+    find_acknowledged_id,
     find_logged_ids,
     select_abandoned_files,
     select_obsolete_files,
@@ -160,6 +161,7 @@ class Disk:
         self._files, self._blocks = {}, {}  # version files and their step records, by (stage, commit id)
         self.logged_ids = {}  # see `DiskReport`; they outlast the files
         self.state = DiskState()
+        self._acknowledged_ids = {}  # by stage; see `AcknowledgementDirectory`
         self.is_full, self.is_new = False, True
 
     @property
@@ -177,8 +179,20 @@ class Disk:
         versions = {key[1]: _verify_version(data) for key, data in self.files.items() if key[0] == stage}
         return {commit_id: version[0] for commit_id, version in versions.items() if version}
 
-    def list_lost_files(self, stage, record):
-        return [(stage, item) for item in select_lost_files(self.read_states(stage), record)] if record else []
+    def record_acknowledgement(self, stage, commit_id):
+        if (stage, commit_id) in self.files and commit_id > self.get_acknowledged_id(stage):
+            self._acknowledged_ids[stage] = commit_id
+
+    def get_acknowledged_id(self, stage):
+        file_ids = [commit_id for file_stage, commit_id in self.files if file_stage == stage]
+        return find_acknowledged_id(file_ids, self._acknowledged_ids.get(stage, NO_COMMIT_ID))
+
+    def list_forked_files(self, stage, lineage):
+        return select_forked_files(self.read_states(stage), lineage, self.get_acknowledged_id(stage))
+
+    def list_lost_files(self, stage, record, branch_log):
+        arguments = self.read_states(stage), record, self.get_acknowledged_id(stage), branch_log
+        return [(stage, item) for item in select_lost_files(*arguments)] if record else []
 
     def write_version(self, request, data):
         """Store the version, and return the keys of the files that this deletes."""

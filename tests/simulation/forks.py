@@ -1,10 +1,12 @@
 """Rollbacks that the job cannot notice (bugs 501 and 720). Disks that return must keep and report the lost steps."""
 
+import math
 from collections import Counter
 from random import Random
 from unittest.mock import Mock
 
-from kinetic.protocol.version_format import decode_version, find_acknowledged_id, select_unlisted_files
+from kinetic.protocol.lineage import BRANCH_COUNT
+from kinetic.protocol.version_format import decode_version, select_unlisted_files
 from tests.simulation.faults import Faults
 from tests.simulation.model import Violation
 from tests.simulation.progress import run_for
@@ -12,6 +14,10 @@ from tests.simulation.recovery import decode_commit_record
 from tests.simulation.rollbacks import restore_memory_snapshot
 from tests.simulation.runs import start_training
 from tests.simulation.scenario import create_cluster
+from tests.simulation.test_store_recovery import list_holders
+
+_ANNOUNCEMENT_SECONDS = 0.02  # bounds the time of the store's reply to the leader
+_BRANCH_SECONDS = 2
 
 
 class ForkChecker:
@@ -47,8 +53,8 @@ class ForkChecker:
             disk = process.disk
             if process.is_blocked or not cluster.store.server.serves_epoch(process.epoch):
                 continue
-            self.keep_files(disk, disk.list_lost_files(0, record))
-            if find_acknowledged_id(commit_id for _, commit_id in disk.files) > record.commit_id:
+            self.keep_files(disk, disk.list_lost_files(0, record, cluster.branch_logs[0]))
+            if disk.get_acknowledged_id(0) > record.commit_id:
                 process.force_recovery()
                 continue
             for commit_id in select_unlisted_files([key[1] for key in disk.files], record, disk.worker_id):
@@ -68,6 +74,8 @@ def run_with_fork(seed):
     run_for(cluster := start_training(create_cluster(seed, **settings)), 1 + random.random())
     may_lead = random.random() < 0.2  # Its followers then usually notice the rollback.
     late = random.sample([item for item in cluster.machines if may_lead or item is not cluster.get_leader(0)], 2)
+    file_count_max = random.choice([2, math.inf, math.inf])  # with that of the snapshot
+    late = list_holders(cluster, 0) if file_count_max == 2 else late  # A new leader would first commit without a step.
     absent = [machine for machine in cluster.machines if machine not in late]
     checker, records, seconds = ForkChecker(cluster), dict(cluster.store.records), random.uniform(2.5, 3.4)
     cluster.checkers.durability.record_missed_files = checker.keep_files
@@ -76,30 +84,46 @@ def run_with_fork(seed):
     else:
         for machine in absent:
             machine.process.pause_for(seconds + 0.1)
-    saved_files = []
-    for _ in range(round(100 * seconds)):
+    restored_at, saved_at = cluster.scheduler.now + seconds, {}  # by the file's data
+    while cluster.scheduler.now < restored_at:
         cluster.scheduler.run_for(0.01)
         commit = cluster.commit_records[0].commit
         data = cluster.disks[commit.locations[0]].files[0, commit.id]
-        saved_files += [data] * (data not in saved_files)
+        age_seconds = cluster.scheduler.now - saved_at.setdefault(data, cluster.scheduler.now)
+        is_announced = age_seconds > _ANNOUNCEMENT_SECONDS + cluster.scenario.fsync_seconds
+        if is_announced and len(saved_at) >= file_count_max:
+            break
 
     delay_seconds, is_paused = random.choice([0.5, 3, 10, 20]), random.random() < 0.4
+    branch_count = BRANCH_COUNT + 4 if random.random() < 0.1 else 0
+    early_seconds, delay_seconds = restored_at - cluster.scheduler.now, delay_seconds + branch_count * _BRANCH_SECONDS
     for machine in late:
         if is_paused:
-            machine.process.pause_for(delay_seconds)
+            machine.process.pause_for(early_seconds + delay_seconds)
         else:
             cluster.stop_process(machine, is_power_loss=random.random() < 0.5)
-            cluster.scheduler.call_later(delay_seconds, cluster.start_process, machine)
+            cluster.scheduler.call_later(early_seconds + delay_seconds, cluster.start_process, machine)
+    cluster.scheduler.run_for(max(0, early_seconds))
     restore_memory_snapshot(cluster, records)
+    returns_at = cluster.scheduler.now + delay_seconds
+    for _ in range(branch_count):
+        cluster.scheduler.run_for(_BRANCH_SECONDS)
+        if (leader := cluster.get_leader(0)) in absent and leader.process:
+            Faults(cluster).restart_machine(leader, 0.1, is_power_loss=False)
+    delay_seconds = returns_at - cluster.scheduler.now
     for _ in range(random.choice([0, 3])):  # These elections reuse the lost terms.
         cluster.scheduler.run_for(delay_seconds / 4)
         if (leader := cluster.get_leader(0)) in absent and leader.process:
             Faults(cluster).restart_machine(leader, 0.1, is_power_loss=False)
     cluster.scheduler.run_for(delay_seconds + 10)
 
-    lost_files = list(filter(checker.is_lost, saved_files))
+    lost_files = list(filter(checker.is_lost, saved_at))
     is_waiting = bool(cluster.store.server.state.coordinator)  # for the operator, and then no file is deleted
     present_files = checker.kept_files | {data for item in late if is_waiting for data in item.disk.files.values()}
-    if len(lost_files) > 1 and lost_files[-1] not in present_files:  # A single one looks like a commit in flight.
+    has_proof = len(lost_files) > (not is_announced)  # Until then, a single one looks like a commit in flight.
+    if has_proof and lost_files[-1] not in present_files:
         raise Violation("P1", f"the newest of {len(lost_files)} lost versions was deleted")
-    return Counter({"forks": len(lost_files) > 1, "waits": is_waiting, "kept files": len(checker.kept_files)})
+    statistics = Counter({"forks": has_proof, "waits": is_waiting, "kept files": len(checker.kept_files)})
+    statistics["single commits"] = has_proof and len(lost_files) == 1
+    statistics["long absences"] = has_proof and len(cluster.branch_logs[0]) > BRANCH_COUNT + 2
+    return statistics

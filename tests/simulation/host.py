@@ -97,6 +97,9 @@ class NodeHost:
         if self.process.files.snapshots.get(self.stage) is snapshot:
             del self.process.files.snapshots[self.stage]
 
+    def acknowledge_version(self, address, stage, commit_id):
+        self.process.files.acknowledge_version(address, stage, commit_id)
+
     def load_version(self, stage, commit, addresses, on_result, *, is_pin):
         def handle_file(data):
             on_result(decode_version(data)[1] if data else f"no valid copy at {', '.join(addresses)}")

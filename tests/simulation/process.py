@@ -163,10 +163,15 @@ class Process:
             return
         server, disk = self._cluster.store.get_server(self.address), self.disk
         missed = select_missed_files(
-            read_roster(server).active, disk.files, lambda *key: verify_version(disk.files[key])
+            read_roster(server).active,
+            disk.files,
+            lambda *key: verify_version(disk.files[key]),
+            disk.get_acknowledged_id,
         )
         for stage in dict(sorted(disk.files)):
-            missed += disk.list_lost_files(stage, decode_commit_record(server.records, stage))
+            missed += disk.list_lost_files(
+                stage, decode_commit_record(server.records, stage), self._cluster.branch_logs[stage]
+            )
         self._cluster.checkers.durability.record_missed_files(disk, sorted(set(missed)))
         self.epoch = epoch
         self.continuity.start_tracking(self._cluster.plan, self.now, lambda: self.pass_clock)

@@ -5,7 +5,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from kinetic.protocol.host import CheckResult, CopyResult
-from kinetic.protocol.lineage import select_forked_files
+from kinetic.protocol.records import NO_COMMIT_ID
 from kinetic.protocol.recovery.state import DiskReport, VersionFile
 from kinetic.protocol.version_format import compute_checksum, verify_version
 from tests.simulation.model import Blob
@@ -42,6 +42,17 @@ class FileService:
             )
 
         self._call_service(address, ("serve_copy", request, self._process.address), handle_reply)
+
+    def acknowledge_version(self, address, stage, commit_id):
+        """The message takes the time of the holder's fsync, and is lost if the holder ends meanwhile."""
+
+        def finish_write():
+            if holder.is_alive and not (holder.is_paused or holder.disk.is_full):
+                holder.disk.record_acknowledgement(stage, commit_id)
+
+        network = self._cluster.network
+        if (holder := network.processes.get(address)) and not network.is_blocked(self._process.address, address):
+            holder.scheduler.call_later(self._cluster.scenario.fsync_seconds, finish_write)
 
     def check_versions(self, address, stage, checksums, on_result):
         self._call_service(address, ("serve_check", stage, checksums), on_result)
@@ -147,9 +158,14 @@ class FileService:
         if disk.state.is_fenced(request):
             on_result(CopyResult(error="a recovery has ended this term"))
             return
-        if request.lineage and (file_ids := select_forked_files(disk.read_states(request.stage), request.lineage)):
+        if request.lineage and (file_ids := disk.list_forked_files(request.stage, request.lineage)):
             self._cluster.checkers.durability.record_fork(disk, file_ids)
             on_result(CopyResult(error="this disk has saved steps that the history of this commit lacks"))
+            return
+        acknowledged_id = disk.get_acknowledged_id(request.stage)
+        is_other = request.id > acknowledged_id or disk.files.get((request.stage, request.id), data) != data
+        if not request.sources and (request.confirmed or NO_COMMIT_ID) < acknowledged_id and is_other:
+            on_result(CopyResult(error="a later commit was acknowledged"))
             return
         self._cluster.checkers.durability.record_write(disk, request, data, disk.write_version(request, data))
         on_result(CopyResult(disk.worker_id, disk.host))

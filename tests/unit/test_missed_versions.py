@@ -5,6 +5,7 @@ import os
 import shutil
 from io import FileIO
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -13,7 +14,16 @@ from kinetic.job.recovery.job_copies import restore_job_record
 from kinetic.job.recovery.rollback import check_disk, has_unsuperseded_versions, read_roster
 from kinetic.protocol.host import CopyRequest
 from kinetic.protocol.lineage import BRANCH_COUNT, extend_lineage, get_commit_lineage
-from kinetic.protocol.records import UNCOMMITTED_TERMS_MAX, CommitId, RecordBlock, StageState
+from kinetic.protocol.records import (
+    BRANCH_LOG_PREFIX,
+    UNCOMMITTED_TERMS_MAX,
+    CommitId,
+    CommitRecord,
+    Member,
+    RecordBlock,
+    StageState,
+    get_commit_record_key,
+)
 from kinetic.protocol.recovery.witness import StoreRollbackError
 from kinetic.protocol.version_format import encode_block
 from kinetic.storage import disk_state
@@ -30,8 +40,10 @@ def write_branch(run, parent, term, steps, worker_ids, *, is_new=True):
     """Return the descendants of `parent` that one leader writes. Their requests name no parent, so none is deleted."""
     commits, first_number = [parent], parent.id.number + 1 if parent and parent.id.term == term else 1
     for number, step in enumerate(steps, first_number):
-        seed = worker_ids if is_new and number == first_number else None
-        lineage = extend_lineage(get_commit_lineage(commits[-1]), CommitId(term, number), seed)
+        parent_lineage, starts_branch = get_commit_lineage(commits[-1]), is_new and number == first_number
+        lineage = extend_lineage(
+            parent_lineage, CommitId(term, number), f"{worker_ids} {step}", starts_branch=starts_branch
+        )
         commits.append(commit := run.write_version(0, lineage.id, step, "", lineage=lineage))
         for worker_id in worker_ids:
             request = CopyRequest(0, commit.id, commit.sha256, ("source",), b"", None, ())
@@ -119,22 +131,112 @@ def test_commit_in_flight_is_not_reported(run, lost_term):
     assert check_returned_disk(run, "c") == (None, [])
 
 
+@pytest.mark.parametrize(("lost_term", "term"), [(1, 1), (1, 3), (2, 2), (2, 3)])
+def test_disk_keeps_a_single_lost_commit_whose_acknowledgement_it_has_recorded(run, lost_term, term):
+    """Bug 720."""
+    (lost,), _ = fork_history(run, lost_term, [20], term, [21, 31])
+    run.open_disk("c").record_acknowledgement(0, lost.id)
+    warning, checksums = check_returned_disk(run, "c")
+    assert warning and checksums == [lost.sha256]
+    assert not any(run.get_directory("c").glob("acknowledged/*"))
+
+
+@pytest.mark.parametrize("later_steps", [[], [31, 41]])
+def test_disk_keeps_a_single_lost_commit_whose_id_and_branch_a_restored_leader_has_repeated(run, later_steps):
+    """Bug 720."""
+    (root,) = write_branch(run, None, 1, [10], "abc")
+    (lost,), commits = (write_branch(run, root, 1, [20], worker_ids, is_new=False) for worker_ids in ("c", "ab"))
+    run.write_record(0, (commits + write_branch(run, commits[0], 1, later_steps, "ab"))[-1])
+    run.open_disk("c").record_acknowledgement(0, lost.id)
+    assert check_returned_disk(run, "c")[1] == [lost.sha256]
+
+
+def test_disk_keeps_a_single_acknowledged_commit_that_a_recovery_has_missed(run):
+    """Bug 501. The other holder has been rolled back."""
+    run.write_version(0, (1, 1), 10, "abc")
+    lost = run.write_version(0, (1, 2), 20, "c")
+    run.open_disk("c").record_acknowledgement(0, lost.id)
+    directory = run.get_directory("c").rename(run.path / "c")
+    assert run.recover().is_recovered
+    shutil.rmtree(run.get_directory("c"))
+    directory.rename(run.get_directory("c"))
+    assert check_returned_disk(run, "c")[1] == [lost.sha256]
+
+
+def test_disk_refuses_a_store_that_lacks_only_its_newest_commit(run):
+    """Bug 720."""
+    saved, lost = write_branch(run, None, 1, [10, 20], "ab")
+    run.write_record(0, lost)
+    check_returned_disk(run, "a")  # Its leader has failed before it told the disk.
+    replace_record(run, saved)
+    request = CopyRequest(0, CommitId(2, 1), "", (), b"", saved.id, (), lineage=saved.state.lineage)
+    with pytest.raises(OSError, match="later commit 1-2 of stage 0 was acknowledged"):
+        run.open_disk("a").write_version(request, b"data")
+    with pytest.raises(StoreRollbackError):
+        check_returned_disk(run, "a")
+
+
 def test_damaged_file_proves_no_loss(run):
     lost, _ = fork_history(run, 2, [20, 30], 3, [21, 31])
     corrupt_file(run.get_version_path("c", 0, lost[-1]))
     assert check_returned_disk(run, "c") == (None, [])
 
 
+def replace_record(run, commit, **fields):
+    key, record = get_commit_record_key(0), CommitRecord(commit.id.term, Member("a", "address", "host", 0), commit)
+    revision = run.store.get_records([key]).get(key, (b"", 0))[1]
+    assert run.store.swap_record(key, revision, msgspec.msgpack.encode(replace(record, **fields)))
+
+
+def start_branches(run, commit, branch_count, *, has_checks=True, **fields):
+    """Return the last commit of further terms, which only disk "a" gets. Its worker checks it periodically."""
+    for term in range(commit.id.term + 1, commit.id.term + 1 + branch_count):
+        (commit,) = write_branch(run, commit, term, [commit.state.step + 1], "a")
+        replace_record(run, commit, **fields)
+        if has_checks and term % 8 == 0:
+            check_disk(run.open_disk("a"), run.store, run.job.plan)
+    return commit
+
+
+def delete_branch_log(run):
+    key = f"{BRANCH_LOG_PREFIX}0000"
+    run.store.swap_record(key, run.store.get_records([key])[key].revision, msgspec.msgpack.encode(()))
+
+
+@pytest.mark.parametrize("has_log", [False, True])
+def test_late_disk_keeps_lost_commits_after_any_number_of_branches(run, has_log):
+    """Bug 720."""
+    lost, saved = fork_history(run, 2, [20, 30], 3, [21])
+    start_branches(run, saved, 3 * BRANCH_COUNT, has_checks=has_log)
+    warning, checksums = check_returned_disk(run, "c")
+    assert warning and checksums[-2:] == [commit.sha256 for commit in lost]
+    assert len(checksums) == len(lost) + (not has_log)  # Without the log, the common ancestor is incomparable too.
+
+
+def test_disks_restore_the_branch_log_of_an_empty_store(run):
+    start_branches(run, write_branch(run, None, 1, [10, 20], "abc")[-1], 2 * BRANCH_COUNT)
+    delete_branch_log(run)
+    assert check_returned_disk(run, "a") == check_returned_disk(run, "c") == (None, [])
+    assert not run.open_disk("c").list_version_ids()
+
+
+def test_old_pin_is_neither_moved_nor_reported_without_a_branch_log(run):
+    (pin,) = write_branch(run, None, 1, [10], "ac")
+    saved = start_branches(run, pin, 2 * BRANCH_COUNT, has_checks=False, pins=(pin,))
+    assert check_returned_disk(run, "c") == (None, [])
+    request = CopyRequest(0, CommitId(99, 1), "", (), b"", saved.id, (pin.id,), lineage=saved.state.lineage)
+    run.open_disk("c").write_version(request, b"data")
+    assert run.get_version_path("c", 0, pin).exists()
+
+
 @pytest.mark.parametrize("has_lineage", [False, True])
-@pytest.mark.parametrize("branch_count", [1, BRANCH_COUNT, BRANCH_COUNT + 1])
+@pytest.mark.parametrize("branch_count", [1, BRANCH_COUNT, BRANCH_COUNT + 1, 3 * BRANCH_COUNT])
 def test_ancestors_are_not_reported_after_any_number_of_branches(run, branch_count, has_lineage):
     if has_lineage:
         commit = write_branch(run, None, 1, [10, 20], "abc")[-1]
     else:
         commit = [run.write_version(0, (1, number), 10 * number, "abc", has_checksum=False) for number in (1, 2)][-1]
-    for term in range(2, 2 + branch_count):
-        (commit,) = write_branch(run, commit, term, [20 + term], "a")
-    run.write_record(0, commit)
+    start_branches(run, commit, branch_count)
     assert check_returned_disk(run, "c") == (None, [])
 
 

@@ -178,6 +178,9 @@ class Host(InspectingHost, Protocol):
 
     def release_snapshot(self, snapshot: Any) -> None: ...
 
+    def acknowledge_version(self, address: str, stage: int, commit_id: CommitId) -> None:
+        """Tell the disk at `address` that the store names its file. The message may be lost."""
+
     def check_versions(
         self,
         address: str,

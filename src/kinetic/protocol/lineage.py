@@ -2,46 +2,74 @@
 
 Commit ids cannot show that. A store that is rolled back, or a recovery that misses a disk, continues from an earlier
 version with ids that soon exceed the lost ones. So each version names the branches on which it and its ancestors were
-made. A leader starts one wherever the history may fork: after an election, and after it has lost a replica or a holder.
+made. A leader starts one wherever the history may fork: after an election, a lost replica or a change of holders.
+
+A version names only the newest branches. The disks and the store also keep the earlier ones, in a *branch log*.
 """
 
 import zlib
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
+
+from msgspec.structs import replace
 
 from kinetic.protocol.records import NO_COMMIT_ID, Branch, Commit, CommitId, CommitRecord, Lineage, StageState
 from kinetic.protocol.version_format import find_acknowledged_id
 
 BRANCH_COUNT = 32  # of the newest, which a version names; it bounds the size of a commit record
+LOGGED_BRANCH_COUNT = 4096  # of the newest, which a branch log names
+_ROOT_BRANCH = Branch(0, CommitId(-1, 0))  # of the versions before the first branch; it starts a complete branch log
+
+BranchLog = tuple[Branch, ...]  # consecutive branches, oldest first
 
 
 def get_commit_lineage(commit: Commit | None) -> Lineage:
     return _get_lineage(commit.id, commit.state) if commit else Lineage(NO_COMMIT_ID, NO_COMMIT_ID, ())
 
 
-def extend_lineage(parent: Lineage, commit_id: CommitId, branch_seed: str | None) -> Lineage:
-    """Return the lineage of a child of `parent`. With `branch_seed`, which must be unique, it starts a branch."""
-    branches = parent.branches
-    if branch_seed is not None:
-        branches = (*branches, Branch(zlib.crc32(branch_seed.encode()), parent.id))[-BRANCH_COUNT:]
-    return Lineage(commit_id, parent.id, branches)
+def extend_lineage(parent: Lineage, commit_id: CommitId, seed: str, *, starts_branch: bool) -> Lineage:
+    """Return the lineage of a child of `parent`. `seed` must be unique."""
+    branches, nonce = parent.branches, zlib.crc32(seed.encode())
+    if starts_branch:
+        branches = (*branches, Branch(nonce, parent.id, parent.nonce))[-BRANCH_COUNT:]
+    return Lineage(commit_id, parent.id, branches, nonce)
 
 
-def _has_diverged(file_id: CommitId, state: StageState, saved: Lineage) -> bool:
-    """Return whether the version is provably neither an ancestor nor a descendant of `saved`."""
-    lineage = _get_lineage(file_id, state)
-    return _differs_at(lineage.id, lineage, saved)
+def extend_branch_log(log: BranchLog, saved: Lineage) -> BranchLog:
+    """Return the branches of `saved`, preceded by those of `log` if the two overlap."""
+    if len(saved.branches) < BRANCH_COUNT:
+        return (_ROOT_BRANCH, *saved.branches)
+    if log[-BRANCH_COUNT:] == saved.branches:
+        return log
+    index = log.index(saved.branches[0]) if saved.branches[0] in log else 0
+    return (*log[:index], *saved.branches)[-LOGGED_BRANCH_COUNT:]
 
 
-def select_forked_files(files: Mapping[CommitId, StageState], saved: Lineage) -> list[CommitId]:
+def select_forked_files(
+    files: Mapping[CommitId, StageState], saved: Lineage, acknowledged_id: CommitId, log: BranchLog = ()
+) -> list[CommitId]:
     """Return the `files` that have diverged from `saved`, if one of them proves a lost commit.
 
-    A leader writes a version only after the acknowledgement of its parent. So a file whose parent is an ancestor of
-    `saved` proves nothing: every failure of a leader can leave one.
+    The proof is the file `acknowledged_id`, or a file's parent, since a leader writes a version only after the
+    acknowledgement of its parent. Any other diverged file proves nothing: every failure of a leader can leave one.
     """
-    lineages = (_get_lineage(file_id, state) for file_id, state in files.items())
-    if not any(_differs_at(lineage.parent_id, lineage, saved) for lineage in lineages):
+    saved = replace(saved, branches=extend_branch_log(log, saved))
+    lineages = {file_id: _get_lineage(file_id, state) for file_id, state in files.items()}
+    file_ids = sorted(file_id for file_id, lineage in lineages.items() if _has_diverged(lineage, saved))
+    has_lost_parent = any(_differs_at(lineages[item].parent_id, lineages[item], saved) for item in file_ids)
+    return file_ids if has_lost_parent or acknowledged_id in file_ids else []
+
+
+def select_incomparable_files(
+    files: Mapping[CommitId, StageState], saved: Lineage, pin_ids: Collection[CommitId], log: BranchLog
+) -> list[CommitId]:
+    """Return the unpinned `files`, if even the newest precedes every branch that `saved` and `log` name.
+
+    The newest decides, since a disk has compared its other files with that one's history before it wrote it.
+    """
+    if not files or (newest_id := max(files)) in pin_ids:
         return []
-    return sorted(file_id for file_id, state in files.items() if _has_diverged(file_id, state, saved))
+    is_comparable = _get_lineage(newest_id, files[newest_id]).id > extend_branch_log(log, saved)[0].parent_id
+    return [] if is_comparable else sorted(files.keys() - set(pin_ids))
 
 
 def is_outranked(file_id: CommitId, state: StageState, record: CommitRecord) -> bool:
@@ -49,18 +77,22 @@ def is_outranked(file_id: CommitId, state: StageState, record: CommitRecord) -> 
 
     It may only if it has more steps, and the job has had no recovery since the fork, which may have had consent.
     """
-    saved = get_commit_lineage(record.commit)
-    if not (record.commit and _has_diverged(file_id, state, saved)):
+    lineage, saved = _get_lineage(file_id, state), get_commit_lineage(record.commit)
+    if not (record.commit and _has_diverged(lineage, saved)):
         return False
-    is_before_recovery = _differs_at(CommitId(record.epoch, 0), _get_lineage(file_id, state), saved)
-    return is_before_recovery or state.step <= record.commit.state.step
+    return _differs_at(CommitId(record.epoch, 0), lineage, saved) or state.step <= record.commit.state.step
 
 
-def select_lost_files(files: Mapping[CommitId, StageState], record: CommitRecord) -> list[CommitId]:
-    """Return the `files` that have forked from the commit of `record`, unless a recovery should select them."""
-    file_ids = select_forked_files(files, get_commit_lineage(record.commit))
-    is_ahead = find_acknowledged_id(file_ids) > record.commit_id
-    return [] if is_ahead and not is_outranked(file_ids[-1], files[file_ids[-1]], record) else file_ids
+def select_lost_files(
+    files: Mapping[CommitId, StageState], record: CommitRecord, acknowledged_id: CommitId, log: BranchLog = ()
+) -> list[CommitId]:
+    """Return the `files` that `record` cannot be shown to contain, unless a recovery should select them."""
+    saved = get_commit_lineage(record.commit)
+    file_ids = select_forked_files(files, saved, acknowledged_id, log)
+    is_ahead = find_acknowledged_id(file_ids, acknowledged_id) > record.commit_id
+    if is_ahead and not is_outranked(file_ids[-1], files[file_ids[-1]], record):
+        return []
+    return file_ids or select_incomparable_files(files, saved, [pin.id for pin in record.pins], log)
 
 
 def _get_lineage(commit_id: CommitId, state: StageState) -> Lineage:
@@ -68,15 +100,26 @@ def _get_lineage(commit_id: CommitId, state: StageState) -> Lineage:
     return state.lineage or Lineage(commit_id, find_acknowledged_id([commit_id]), ())
 
 
+def _has_diverged(lineage: Lineage, saved: Lineage) -> bool:
+    """Return whether the version is provably neither an ancestor nor a descendant of `saved`.
+
+    A leader that is restored with its memory repeats an id on the same branch, which only the nonce shows.
+    """
+    if lineage.id == saved.id and lineage.nonce != saved.nonce:
+        return True
+    child = next((branch for branch in reversed(saved.branches) if branch.parent_id <= lineage.id), None)
+    if child and child.parent_id == lineage.id and child.parent_nonce != lineage.nonce:
+        return True
+    return _differs_at(lineage.id, lineage, saved)
+
+
 def _differs_at(commit_id: CommitId, lineage: Lineage, saved: Lineage) -> bool:
     """Return whether the two histories are on different branches at `commit_id`, or at `saved` if that is earlier."""
-    if lineage.branches == saved.branches:
-        return False
     commit_id = min(commit_id, saved.id)
-    if any(len(item.branches) == BRANCH_COUNT and commit_id <= item.branches[0].parent_id for item in (lineage, saved)):
-        return False  # That branch is no longer named (bug 720).
+    if any(len(item.branches) >= BRANCH_COUNT and commit_id <= item.branches[0].parent_id for item in (lineage, saved)):
+        return False  # That branch is no longer named; see `select_incomparable_files`.
     return _find_branch(commit_id, lineage) != _find_branch(commit_id, saved)
 
 
-def _find_branch(commit_id: CommitId, lineage: Lineage) -> Branch | None:
-    return next((branch for branch in reversed(lineage.branches) if branch.parent_id < commit_id), None)
+def _find_branch(commit_id: CommitId, lineage: Lineage) -> Branch:
+    return next((branch for branch in reversed(lineage.branches) if branch.parent_id < commit_id), _ROOT_BRANCH)

@@ -19,6 +19,7 @@ CONTROL_KEY = "control"
 EARLIER_RELEASE_FAILURE = "this worker only, because a later release has resumed the job; upgrade this machine"
 COMMIT_RECORD_PREFIX = "heads/"
 WORKER_PREFIX = "workers/"
+BRANCH_LOG_PREFIX = "branches/"
 
 # A version tag is (term, step). A true gradient carries one per stage, from its own boundary to the last stage.
 TAG = struct.Struct("<II")
@@ -92,8 +93,9 @@ NO_COMMIT_ID = CommitId(0, 0)
 
 
 class Branch(NamedTuple):
-    id: int  # pseudorandom
+    id: int  # the nonce of its first commit
     parent_id: CommitId  # of its first commit
+    parent_nonce: int = 0
 
 
 class Lineage(Struct, frozen=True, array_like=True):
@@ -102,6 +104,7 @@ class Lineage(Struct, frozen=True, array_like=True):
     id: CommitId
     parent_id: CommitId
     branches: tuple[Branch, ...]  # oldest first; the last is this version's
+    nonce: int = 0  # pseudorandom; it tells two versions with the same id and branch apart
 
 
 class StageState(Struct, frozen=True, omit_defaults=True):

@@ -3,7 +3,7 @@
 import hashlib
 import struct
 import zlib
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import suppress
 from functools import reduce
 from itertools import islice
@@ -138,9 +138,13 @@ def find_logged_ids(blocks: Iterable[bytes]) -> dict[int, CommitId]:
     return logged_ids
 
 
-def find_acknowledged_id(file_ids: Iterable[CommitId]) -> CommitId:
-    """Return the newest commit that the version files prove acknowledged: a leader makes one commit at a time."""
-    return max((CommitId(term, number - 1) for term, number in file_ids if number > 1), default=NO_COMMIT_ID)
+def find_acknowledged_id(file_ids: Collection[CommitId], known_id: CommitId = NO_COMMIT_ID) -> CommitId:
+    """Return the newest commit that the version files prove acknowledged: a leader makes one commit at a time.
+
+    `known_id` is known to be acknowledged, and counts if it is among `file_ids`.
+    """
+    parent_id = max((CommitId(term, number - 1) for term, number in file_ids if number > 1), default=NO_COMMIT_ID)
+    return max(parent_id, known_id) if known_id in file_ids else parent_id
 
 
 def select_obsolete_files(files: Iterable[CommitId], confirmed: CommitId, pins: Iterable[CommitId]) -> list[CommitId]:

@@ -3,9 +3,10 @@
 identity.json                    the run and worker ids
 versions/identity.json           a copy, without which the version files would belong to no worker
 versions/STAGE/TERM-NUMBER.safetensors
+acknowledged/STAGE-TERM-NUMBER          empty; see `acknowledgements`
 missed/STAGE-TERM-NUMBER.safetensors    versions that the job lacks; only the operator deletes them
 origin                           empty; its change time tells a copy of the directory
-roster                           the epoch and the roster; see `disk_state`
+roster                           the epoch, the roster and the branch logs; see `disk_state`
 job.json                         a copy of the job record
 records/SEGMENT.log              a header, then blocks, each preceded by its length
 """
@@ -19,7 +20,7 @@ import secrets
 import struct
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -30,11 +31,18 @@ from msgspec import Struct
 
 from kinetic.errors import ConfigError, DeviceError
 from kinetic.protocol.host import CopyRequest
-from kinetic.protocol.lineage import get_commit_lineage, select_forked_files, select_lost_files
+from kinetic.protocol.lineage import (
+    BranchLog,
+    get_commit_lineage,
+    select_forked_files,
+    select_incomparable_files,
+    select_lost_files,
+)
 from kinetic.protocol.records import (
     FORMAT_VERSION,
     NO_COMMIT_ID,
     READABLE_FORMAT_VERSIONS,
+    Branch,
     CommitId,
     CommitRecord,
     Lineage,
@@ -50,6 +58,7 @@ from kinetic.protocol.version_format import (
     select_obsolete_files,
     select_unlisted_files,
 )
+from kinetic.storage.acknowledgements import AcknowledgementDirectory
 from kinetic.storage.disk_state import (
     DiskStateFile,
     hash_file,
@@ -144,6 +153,10 @@ def _replace_blocks(segment: bytes, blocks: Iterable[bytes]) -> bytes:
     return segment[: segment.find(b"\n") + 1] + b"".join(_LENGTH.pack(len(block)) + block for block in blocks)
 
 
+def _list_pin_ids(record: CommitRecord) -> list[CommitId]:
+    return [pin.id for pin in record.pins]
+
+
 class DiskReader:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
@@ -211,6 +224,7 @@ class Disk(DiskReader):
         self._files: dict[int, set[CommitId]] = {}  # by stage
         self._written_at: dict[int, float] = {}  # by stage
         self._states: dict[int, dict[CommitId, StageState]] = {}  # by stage, of the files that have been read
+        self.shared_branches: dict[int, Branch] = {}  # by stage, the newest known to be in the store's branch log
         self.missed_file_count = 0  # of those that this process has moved
         self.state_file = DiskStateFile(directory, start_id)  # before any change of a stage's directory
         self.state_file.is_current |= not any((directory / name).exists() for name in (IDENTITY_NAME, "versions"))
@@ -219,7 +233,8 @@ class Disk(DiskReader):
                 path.unlink()
         for stage, commit_id in self.list_version_ids():
             self._files.setdefault(stage, set()).add(commit_id)
-        self._acknowledged_ids = {stage: find_acknowledged_id(files) for stage, files in self._files.items()}
+        self._acknowledgements = AcknowledgementDirectory(directory / "acknowledged")
+        self._acknowledged_ids = {stage: self._find_acknowledged_id(stage) for stage in self._files}
 
     @property
     def epoch(self) -> int:
@@ -234,6 +249,26 @@ class Disk(DiskReader):
     def get_acknowledged_id(self, stage: int) -> CommitId:
         """Return the newest commit of `stage` that this disk knows to be acknowledged. It does not block."""
         return self._acknowledged_ids.get(stage, NO_COMMIT_ID)
+
+    def record_acknowledgement(self, stage: int, commit_id: CommitId) -> None:
+        """Durably record that the store has named `commit_id`, if this disk has that file."""
+        with self._files_lock:
+            if commit_id not in (files := self._files.get(stage, set())):
+                return
+            self._acknowledged_ids[stage] = max(commit_id, self.get_acknowledged_id(stage))
+            previous_id = self._acknowledgements.get_commit_id(stage)
+            is_previous_lost = previous_id > commit_id and previous_id not in files
+        if is_previous_lost:  # It belongs to a history that the job has left.
+            self._acknowledgements.delete_commit_id(stage)
+        self._acknowledgements.write_commit_id(stage, commit_id)
+
+    def get_branch_log(self, stage: int) -> BranchLog:
+        return self.state_file.state.branch_logs.get(stage, ())
+
+    def get_newest_branches(self, stage: int) -> BranchLog:
+        """Return the branches that the newest file of `stage` names, among those that have been read."""
+        states = self._states.get(stage, {}).copy()
+        return lineage.branches if states and (lineage := states[max(states)].lineage) else ()
 
     def require_newest_commit(self, stage: int, commit_id: CommitId) -> None:
         """Refuse a leader that continues from `commit_id` although a later commit was acknowledged."""
@@ -277,10 +312,12 @@ class Disk(DiskReader):
 
         file_ids = self.list_version_ids() if roster else []
         if roster and not has_lost_admission(self.worker_id, self.state_file.state.roster, roster):
-            file_ids = select_missed_files(roster, file_ids, is_valid)
+            file_ids = select_missed_files(roster, file_ids, is_valid, self._acknowledgements.get_commit_id)
         for stage, record in records.items():
-            states = self._read_forked_states(stage, get_commit_lineage(record.commit))
-            file_ids += [(stage, commit_id) for commit_id in select_lost_files(states, record)]
+            states = self._read_forked_states(stage, get_commit_lineage(record.commit), _list_pin_ids(record))
+            acknowledged_id = self._acknowledgements.get_commit_id(stage)
+            commit_ids = select_lost_files(states, record, acknowledged_id, self.get_branch_log(stage))
+            file_ids += [(stage, commit_id) for commit_id in commit_ids]
         return sorted(set(file_ids))
 
     def keep_missed_versions(self, roster: Roster | None, records: Mapping[int, CommitRecord]) -> None:
@@ -301,7 +338,9 @@ class Disk(DiskReader):
             path.unlink()
             with self._files_lock:
                 self._files[stage].discard(commit_id)
-                self._acknowledged_ids[stage] = find_acknowledged_id(self._files[stage])
+                self._acknowledged_ids[stage] = self._find_acknowledged_id(stage)
+            if commit_id == self._acknowledgements.get_commit_id(stage):  # The job may use that id again.
+                self._acknowledgements.delete_commit_id(stage)
             self.missed_file_count += 1
 
     def create_snapshot_path(self, stage: int, commit_id: CommitId) -> Path:
@@ -320,7 +359,7 @@ class Disk(DiskReader):
         if self._identity and not (self._directory / _IDENTITY_COPY_PATH).exists():
             write_identity(self._directory, self._identity)
         self._require_current_epoch(request)
-        if request.lineage and self._read_forked_states(request.stage, request.lineage):
+        if request.lineage and self._read_forked_states(request.stage, request.lineage, request.pins):
             raise OSError(f"this disk has saved steps of stage {request.stage} that the history of this commit lacks")
         path, confirmed_id = self.get_version_path(request.stage, request.id), request.confirmed or NO_COMMIT_ID
         if not request.sources:
@@ -381,7 +420,7 @@ class Disk(DiskReader):
         return [stage for stage in stages if self._written_at.get(stage, -math.inf) <= limit]
 
     def delete_unlisted_files(self, stage: int, commit_record: CommitRecord) -> None:
-        if self._read_forked_states(stage, get_commit_lineage(commit_record.commit)):
+        if self._read_forked_states(stage, get_commit_lineage(commit_record.commit), _list_pin_ids(commit_record)):
             return
         with self._files_lock:
             commit_ids = select_unlisted_files(self._files[stage], commit_record, self.worker_id)
@@ -389,8 +428,19 @@ class Disk(DiskReader):
             commit_ids = self._exclude_recent_small_files(stage, commit_ids)
         self._delete_files(stage, commit_ids, commit_record.term)
 
-    def _read_forked_states(self, stage: int, saved: Lineage) -> dict[CommitId, StageState]:
-        """Return the files that have forked from `saved`. While there are any, `saved` justifies no deletion."""
+    def _find_acknowledged_id(self, stage: int) -> CommitId:
+        return find_acknowledged_id(self._files[stage], self._acknowledgements.get_commit_id(stage))
+
+    def _read_forked_states(
+        self, stage: int, saved: Lineage, pin_ids: Collection[CommitId]
+    ) -> dict[CommitId, StageState]:
+        """Return the files that may have forked from `saved`. While there are any, `saved` justifies no deletion."""
+
+        def select_files() -> list[CommitId]:
+            log = self.get_branch_log(stage)
+            file_ids = select_forked_files(states, saved, self._acknowledgements.get_commit_id(stage), log)
+            return file_ids or select_incomparable_files(states, saved, pin_ids, log)
+
         with self._files_lock:
             commit_ids, known = set(self._files.get(stage, ())), self._states.get(stage, {}).copy()
         get_path = partial(self.get_version_path, stage)
@@ -398,9 +448,9 @@ class Disk(DiskReader):
             item: state for item in commit_ids if (state := known.get(item) or read_version_state(get_path(item)))
         }
         self._states[stage] = states
-        if select_forked_files(states, saved):  # A damaged file proves nothing.
+        if select_files():  # A damaged file proves nothing.
             states = {item: version[1] for item in commit_ids if (version := read_version_file(get_path(item)))}
-            return {item: states[item] for item in select_forked_files(states, saved)}
+            return {item: states[item] for item in select_files()}
         return {}
 
     def _require_current_epoch(self, request: CopyRequest) -> None:

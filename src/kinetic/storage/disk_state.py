@@ -16,6 +16,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from kinetic.protocol.lineage import BranchLog
 from kinetic.protocol.records import CommitId, Roster, StageState
 from kinetic.protocol.recovery.state import DiskState, VersionFile
 from kinetic.protocol.version_format import decode_version_state, has_valid_checksum, verify_version
@@ -82,6 +83,14 @@ class DiskStateFile:
     def record_excluded_segment(self, name: str) -> None:
         with self._lock, suppress(OSError):  # A full disk must not keep its worker from the job.
             self._write_state(replace(self.state, excluded_segment=name))
+
+    def record_branch_log(self, stage: int, log: BranchLog) -> None:
+        with self._lock, suppress(OSError):  # A full disk must not keep its worker from the job.
+            state = replace(self.state, branch_logs=self.state.branch_logs | {stage: log})
+            try:
+                self._write_state(state)
+            finally:
+                self.state = replace(self.state, branch_logs=state.branch_logs)
 
     def _read_origin_time(self) -> int:
         return self._origin_path.stat().st_ctime_ns if self._origin_path.exists() else 0

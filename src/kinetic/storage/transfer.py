@@ -46,6 +46,13 @@ class VersionWritten(_Message):
     host: str
 
 
+class AcknowledgeVersion(_Message):
+    """The store has acknowledged this commit. It has no reply."""
+
+    stage: int
+    id: CommitId
+
+
 class CheckVersions(_Message):
     stage: int
     checksums: list[tuple[CommitId, str]]
@@ -192,6 +199,7 @@ class TransferFailed(_Message):
 TransferMessage = (
     WriteVersion
     | VersionWritten
+    | AcknowledgeVersion
     | CheckVersions
     | VersionsChecked
     | SurveyDisk

@@ -5,7 +5,7 @@ import hashlib
 import logging
 import time
 from collections import defaultdict
-from collections.abc import AsyncGenerator, Callable, Iterator, Sequence
+from collections.abc import AsyncGenerator, Callable, Coroutine, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import ExitStack, aclosing, contextmanager, suppress
 from contextvars import Context
@@ -72,6 +72,7 @@ class VersionService:
         self._checksums: dict[int, dict[CommitId, _Checksum | None]] = {}  # by stage, of its newest check
         for request_type in (
             transfer.WriteVersion,
+            transfer.AcknowledgeVersion,
             transfer.CheckVersions,
             transfer.SurveyDisk,
             transfer.WriteRoster,
@@ -146,6 +147,13 @@ class VersionService:
             return CopyResult(
                 error=str(error), is_snapshot_lost=not (request.sources or request.stage in self._snapshots)
             )
+
+    def acknowledge_version(self, address: str, stage: int, commit_id: CommitId) -> None:
+        if address == self._network.address:
+            self._start_task(self._record_acknowledgement(stage, commit_id))
+            return
+        with suppress(TransferError), self._borrow_channel(address) as channel:
+            channel.send(transfer.AcknowledgeVersion(stage, commit_id))
 
     async def check_versions(
         self, address: str, stage: int, checksums: list[tuple[CommitId, str]]
@@ -287,7 +295,14 @@ class VersionService:
         self._cached_path = final_path
 
     def _accept_link(self, link: SocketLink, message: object) -> None:
-        task = asyncio.create_task(self._serve_requests(Channel(self._network, link), message))
+        self._start_task(self._serve_requests(Channel(self._network, link), message))
+
+    async def _record_acknowledgement(self, stage: int, commit_id: CommitId) -> None:
+        with suppress(OSError):  # The next write reports it.
+            await self._call_disk(self._disk.record_acknowledgement, stage, commit_id)
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        task = asyncio.create_task(coroutine)
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
 
@@ -319,6 +334,8 @@ class VersionService:
                 chunks = pull_version_chunks(self._network, channel, message)
                 await self._write_chunks(message.request, message.byte_count, chunks)
             channel.send(transfer.VersionWritten(self._disk.worker_id, self._disk.host))
+        elif isinstance(message, transfer.AcknowledgeVersion):  # The next commit does not wait for it.
+            self._start_task(self._record_acknowledgement(message.stage, message.id))
         elif isinstance(message, transfer.CheckVersions):
             channel.send(transfer.VersionsChecked(await self._check_files(message.stage, message.checksums)))
         elif isinstance(message, transfer.SurveyDisk):

@@ -71,6 +71,9 @@ class ServiceHost(ABC):
         on_result = self._tracer.wrap_callback("copy version", address, on_result)
         self._start_task(self.versions.copy_version(address, request), on_result)
 
+    def acknowledge_version(self, address: str, stage: int, commit_id: CommitId) -> None:
+        self.versions.acknowledge_version(address, stage, commit_id)
+
     def write_roster(self, address: str, roster: Roster, on_result: Callable[[str | None], None]) -> None:
         async def write_with_timeout() -> str | None:
             with suppress(TimeoutError):

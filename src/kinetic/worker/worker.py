@@ -40,6 +40,7 @@ from kinetic.job.recovery.rollback import (
     describe_missed_versions,
     has_unsuperseded_versions,
     read_commit_records,
+    read_records_for_disk,
 )
 from kinetic.job.registration import require_finished_job
 from kinetic.job.run import is_plan_complete
@@ -578,7 +579,8 @@ class Worker:
                     if not departure:
                         await self._rejoin_in_exit(driver, disk)
                     await (departure or start_departure()).wait_for_copies(driver.record_repair)
-                    records = await asyncio.to_thread(read_commit_records, self._store, list(disk.get_newest_ids()))
+                    stages = list(disk.get_newest_ids())
+                    records = await asyncio.to_thread(read_records_for_disk, disk, self._store, stages)
                     await asyncio.to_thread(disk.keep_missed_versions, None, records)
                     break
                 departure = None

@@ -74,11 +74,15 @@ def has_lost_admission(worker_id: str, own: Roster | None, stored: Roster) -> bo
 
 
 def select_missed_files(
-    roster: Roster, file_ids: Iterable[tuple[int, CommitId]], is_valid: Callable[[int, CommitId], bool]
+    roster: Roster,
+    file_ids: Iterable[tuple[int, CommitId]],
+    is_valid: Callable[[int, CommitId], bool],
+    get_acknowledged_id: Callable[[int], CommitId],
 ) -> list[tuple[int, CommitId]]:
     """Return the stage and id of the files that a recovery has missed, and that may have been saved.
 
-    Unless a loss was accepted, a file whose parent the recovery has selected was only in flight.
+    Unless a loss was accepted, a file whose parent the recovery has selected was only in flight, or else its
+    disk has learned of its acknowledgement.
     """
     missed = defaultdict[tuple[int, Restart], list[CommitId]](list)
     for stage, file_id in file_ids:
@@ -89,6 +93,7 @@ def select_missed_files(
     return sorted(
         (stage, file_id)
         for (stage, restart), commit_ids in missed.items()
-        if restart.has_accepted_loss or find_acknowledged_id(commit_ids) > restart.commit_ids[stage]
+        if restart.has_accepted_loss
+        or find_acknowledged_id(commit_ids, get_acknowledged_id(stage)) > restart.commit_ids[stage]
         for file_id in commit_ids
     )

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from kinetic.protocol.continuity import Continuity
 from kinetic.protocol.host import CopyRequest, Guard, InspectingHost, Records
 from kinetic.protocol.ledger import contains_prefix, decode_ids
+from kinetic.protocol.lineage import BranchLog
 from kinetic.protocol.procedures import StepError, await_call
 from kinetic.protocol.records import NO_COMMIT_ID, WORKER_PREFIX, CommitId, Member, Roster, StageState, WorkerRecord
 
@@ -56,6 +57,7 @@ class DiskState(Struct, frozen=True):
     start_id: str = ""  # see `DiskStateFile`; it is set with `saved_steps`
     ended_epoch: int = 0
     excluded_segment: str = ""  # the log up to this segment may belong to a history that the job has left
+    branch_logs: dict[int, BranchLog] = {}  # by stage; see `lineage`
 
     def raise_epoch(self, epoch: int) -> "DiskState":
         return replace(self, epoch=max(self.epoch, epoch))

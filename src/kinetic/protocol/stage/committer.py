@@ -47,10 +47,12 @@ class _Replication:
     state: StageState
     block: bytes
     is_timed: bool  # it has not waited, so its duration includes the snapshot
+    has_records: bool  # else it has the same weights as its parent
     snapshot: Any = None  # the host's handle, once it is ready
     request: CopyRequest | None = None  # None until the snapshot is served
     pending: list[Member] = field(default_factory=list)  # oldest first
     copies: dict[str, str] = field(default_factory=dict)  # worker id by host
+    addresses: list[str] = field(default_factory=list)  # of the disks that have a copy
     late_at: float = float("inf")  # from then on, one more disk is asked for the last copy
 
 
@@ -71,6 +73,8 @@ class Committer:
         self._newest_id = writer.confirmed.commit.id if writer.confirmed.commit else None
         self._lineage = get_commit_lineage(writer.confirmed.commit)  # of that commit
         self.is_branch_due = True  # the next commit starts a branch; see `lineage`
+        self._branched_at = self._host.now
+        self._proposed: _Replication | None = None  # until its disks are told of its acknowledgement
         self._commit_number = 0
         self._started_at = float("-inf")
         self._durations: deque[float] = deque(maxlen=2)  # of the previous commits; an outage lengthens only one
@@ -192,14 +196,16 @@ class Committer:
         """Return `state` as it is saved."""
         self._commit_number += 1
         commit_id = CommitId(self._writer.confirmed.term, self._commit_number)
-        seed = f"{self._context.member} {commit_id} {self._host.now}" if self.is_branch_due else None
-        self._lineage, self.is_branch_due = extend_lineage(self._lineage, commit_id, seed), False
+        seed = f"{self._context.member} {commit_id} {self._host.now}"
+        self._lineage = extend_lineage(self._lineage, commit_id, seed, starts_branch=self.is_branch_due)
+        if self.is_branch_due:
+            self.is_branch_due, self._branched_at = False, self._host.now
         before, state = replace(before, lineage=None), replace(state, lineage=self._lineage)
         limits = self._plan.max_staleness_steps, self._plan.buffer_bytes, self._plan.max_unsaved_steps
         block = RecordBlock(self._context.stage, commit_id, self._newest_id, before, records, *limits)
         if state.step > before.step and records and state.weights_term != commit_id.term:
             block.transferred_term = state.weights_term
-        replication = _Replication(commit_id, state, encode_block(block), is_timed=self.is_idle)
+        replication = _Replication(commit_id, state, encode_block(block), self.is_idle, has_records=bool(records))
         self._newest_id = commit_id
         self._started_at = self._host.now if self.is_idle else self._started_at
         self._queue.append(replication)
@@ -216,6 +222,7 @@ class Committer:
 
     def request_copies(self) -> None:
         """Keep enough copies in flight. One that is late is not cancelled, but another disk is asked as well."""
+        self._announce_acknowledgement()
         self._start_next_commit()
         replication, now = self._replication, self._host.now
         if not replication or not (request := replication.request) or self._writer.is_fenced:
@@ -241,6 +248,13 @@ class Committer:
                 self._host.copy_version(disk.address, request, partial(self._handle_copy, replication, request, disk))
         if spread.count_missing([*replication.copies, *(disk.host for disk in replication.pending)]):
             self.stall.add_failure(now)
+
+    def _announce_acknowledgement(self) -> None:
+        """After a rollback of the store, only this tells the disks' newest file from one that was in flight."""
+        if (item := self._proposed) and item.id <= self._writer.confirmed.commit_id:
+            self._proposed = None
+            for address in item.addresses if item.has_records else ():
+                self._host.acknowledge_version(address, self._context.stage, item.id)
 
     def _can_replace_holders(self) -> bool:
         """A disk that has the saved version and does not answer may be the only holder beyond a partition."""
@@ -321,13 +335,12 @@ class Committer:
         replication.pending.remove(disk)
         self.has_lost_snapshot |= result.is_snapshot_lost
         if result.error:
-            commit = self._writer.confirmed.commit
-            self.is_branch_due |= commit is not None and disk.worker_id in commit.locations
             self._failed_at[disk], self._disk_error = now, f"{disk.address}: {result.error}"
             self.request_copies()
             return
         self._failed_at.pop(disk, None)
         replication.copies[result.host] = result.worker_id
+        replication.addresses.append(disk.address)
         if (missing_count := self._get_spread().count_missing(replication.copies)) == 1:
             expected_seconds = max(now - self._started_at, *self._durations, self._plan.heartbeat_seconds)
             replication.late_at = now + expected_seconds
@@ -339,6 +352,12 @@ class Committer:
             self._durations.append(self._host.now - self._started_at)
         self._replication, self._disk_error, self.stall = None, None, Stall()
         self._host.release_snapshot(replication.snapshot)
+        self._proposed, replication.snapshot = replication, None
+        previous = self._writer.confirmed.commit
+        if dropped_ids := set(previous.locations if previous else ()) - set(replication.copies.values()):
+            # The order of the disks follows their load, and must not start a branch with each commit.
+            self.is_branch_due |= self._host.now - self._branched_at > self._plan.failure_timeout_seconds
+            self.is_branch_due |= any(disk.worker_id in dropped_ids for disk in self._failed_at)
         is_single_zone = count_zones(replication.copies) < self._plan.durable_zones
         commit = Commit(
             request.id, request.sha256, tuple(replication.copies.values()), replication.state, is_single_zone
