@@ -292,6 +292,39 @@ def test_retention_continues_after_restarts(create_bucket, create_monitor):
     assert bucket.list_periodic_counts() == [1, 10, 11, 12]
 
 
+@pytest.mark.parametrize("keep_count", [1, 3])
+@pytest.mark.parametrize("unseen_count", [0, 3])
+def test_new_monitors_keep_the_last_healthy_upload(create_bucket, create_monitor, keep_count, unseen_count):
+    """Bug 879. The second monitor takes `unseen_count` checkpoints before it first reaches the prefix."""
+    first = create_monitor(bucket := create_bucket(), keep_count=keep_count)
+    for count, loss in enumerate([2, 1, 1.02, 1.05, 5, 6], 1):
+        first.add_checkpoint(count, loss)
+        first.upload_changes()
+    for counts in (range(10, 15), range(20, 25)):
+        monitor = create_monitor(bucket, keep_count=keep_count)
+        for index, count in enumerate(counts):
+            monitor.add_checkpoint(count, 7)
+            if index >= unseen_count:
+                monitor.upload_changes()
+        assert bucket.list_periodic_counts()[:2] == [2, 4] and 6 not in bucket.list_periodic_counts()
+        assert monitor.selector.table.find_last_healthy().microbatch_count == 4
+
+
+def test_last_healthy_upload_outlasts_the_deletion_of_its_local_copy(create_bucket, create_monitor):
+    """Bug 879."""
+    monitor = create_monitor(bucket := create_bucket())
+    paths = []
+    for count, loss in enumerate([1, 1.05, 5], 1):
+        paths.append(monitor.add_checkpoint(count, loss))
+        monitor.upload_changes()
+    shutil.rmtree(paths[1])
+    for count in range(10, 16):
+        monitor = create_monitor(bucket, monitor) if count == 13 else monitor
+        monitor.add_checkpoint(count, 7)
+        monitor.upload_changes()
+    assert bucket.list_periodic_counts() == [1, 2, 14, 15]
+
+
 def test_latest_follows_a_rollback_only_with_a_new_checkpoint(create_bucket, create_monitor):
     first, restored = create_monitor(bucket := create_bucket()), create_monitor(bucket)
     first.add_checkpoint(30, 2)

@@ -1,5 +1,7 @@
 """Open bugs of the store's recovery, on the simulator. All times are simulated."""
 
+import shutil
+
 import pytest
 
 from tests.known_bugs.support import PromiseError, check_promise
@@ -13,7 +15,7 @@ from tests.simulation.scenario import create_cluster
 from tests.simulation.test_rollbacks import resume_on_a_memory_snapshot, start_machines, start_stage
 from tests.simulation.test_store_recovery import list_holders, read_risks, stop_machines
 from tests.unit.test_directory_recovery import RunDirectory, check_returned_disk
-from tests.unit.test_missed_versions import fork_history, write_blocks
+from tests.unit.test_missed_versions import fork_history, restore_backup_without_one_disk, write_blocks
 
 
 @pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 720: a short pause is no gap")
@@ -110,3 +112,14 @@ def test_last_partial_step_closes_soon_after_a_hung_pass():
     passes.end_hang()
     cluster.scheduler.run_for(10)
     check_promise(cluster.is_finished(), "the job has not finished 10 s after the pass")
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 953: two restores of one backup choose the same epoch")
+def test_second_restore_of_a_backup_shares_no_commit_id_with_the_first(tmp_path):
+    def restore_all_disks():
+        shutil.rmtree(run.path / "workers")
+        shutil.copytree(run.path / "backup", run.path / "workers")
+        run.recover()
+
+    lost, saved = restore_backup_without_one_disk(run := RunDirectory(tmp_path), restore_all_disks)
+    check_promise(lost.id < saved.id, f"the lost commit is {lost.id}, and the job's is {saved.id}")

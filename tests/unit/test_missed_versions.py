@@ -9,13 +9,16 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from kinetic.job.fenced_store import FencedStore
 from kinetic.job.record import encode_job, read_job
 from kinetic.job.recovery.job_copies import restore_job_record
 from kinetic.job.recovery.rollback import check_disk, has_unsuperseded_versions, read_roster
+from kinetic.monitor.audit.block_index import BlockIndex
 from kinetic.protocol.host import CopyRequest
 from kinetic.protocol.lineage import BRANCH_COUNT, extend_lineage, get_commit_lineage
 from kinetic.protocol.records import (
     BRANCH_LOG_PREFIX,
+    JOB_KEY,
     UNCOMMITTED_TERMS_MAX,
     CommitId,
     CommitRecord,
@@ -27,6 +30,7 @@ from kinetic.protocol.records import (
 from kinetic.protocol.recovery.witness import StoreRollbackError
 from kinetic.protocol.version_format import encode_block
 from kinetic.storage import disk_state
+from kinetic.storage.embedded_store import open_embedded_store
 from tests.cluster.support import corrupt_file
 from tests.unit.test_directory_recovery import RunDirectory, check_returned_disk
 
@@ -104,6 +108,52 @@ def test_longer_branch_of_the_same_epoch_does_not_replace_the_steps_since_a_reco
     lost = write_branch(run, root, epoch + 2, [20, 30, 40], "c")
     run.write_record(0, write_branch(run, root, epoch + 1, [21], "ab")[-1], epoch=epoch)
     assert check_returned_disk(run, "c")[1] == [commit.sha256 for commit in lost]
+
+
+def restore_backup_without_one_disk(run, lose_history):
+    """Return the last commit of the history that only disk "c" then has, and the first of the job since its restore."""
+    write_branch(run, None, 1, [10], "abcd")
+    shutil.copytree(run.path / "workers", backup := run.path / "backup")
+    lose_history()
+    (lost,) = write_branch(run, (record := run.read_record(0)).commit, record.epoch + 1, [20], "c")
+    write_blocks(run, "c", [(record.commit_id, lost.id)])
+    run.open_disk("c").record_acknowledgement(0, lost.id)
+    directory = run.get_directory("c").rename(run.path / "c")
+    shutil.rmtree(run.path / "workers")
+    backup.rename(run.path / "workers")
+    shutil.rmtree(run.get_directory("c"))
+    empty_store(run)
+    assert run.recover(accepts_loss=True).is_recovered
+    (saved,) = write_branch(run, (record := run.read_record(0)).commit, record.epoch + 1, [15], "ab")
+    write_blocks(run, "a", [(record.commit_id, saved.id)])
+    replace_record(run, saved, epoch=record.epoch)
+    shutil.rmtree(run.get_directory("c"), ignore_errors=True)
+    directory.rename(run.get_directory("c"))
+    return lost, saved
+
+
+def empty_store(run):
+    shutil.rmtree(run.path / "store")
+    run.store = FencedStore(open_embedded_store(run.path / "store"), run.job, is_worker=True)
+    run.store.unfenced.swap_record(JOB_KEY, 0, encode_job(run.job))
+
+
+@pytest.mark.parametrize("recovery_count", [1, 3])
+def test_restored_job_shares_no_commit_id_with_a_lost_history_that_has_had_recoveries(run, recovery_count):
+    """Bug 953."""
+    lost, saved = restore_backup_without_one_disk(run, lambda: [run.recover() for _ in range(recovery_count)])
+    segments = [path.read_bytes() for path in run.path.glob("workers/*/records/*")]
+    assert lost.id < saved.id and not BlockIndex(run.path / "spool", segments).conflicts
+    assert lost.sha256 in check_returned_disk(run, "c")[1]
+    assert run.open_disk("c").epoch <= run.read_record(0).epoch
+
+
+@pytest.mark.parametrize("recovery_count", [1, 3])
+def test_empty_store_continues_a_restored_job_although_a_disk_has_the_lost_history(run, recovery_count):
+    """Bug 953."""
+    _, saved = restore_backup_without_one_disk(run, lambda: [run.recover() for _ in range(recovery_count)])
+    empty_store(run)
+    assert run.recover(accepts_loss=True).is_recovered and run.read_record(0).commit.sha256 == saved.sha256
 
 
 @pytest.mark.parametrize("has_missed_recovery", [False, True])

@@ -131,11 +131,16 @@ class ScoreTable:
 
     def find_last_healthy(self, rejected_name: str | None = None) -> Score | None:
         """Return the newest existing checkpoint whose loss is not clearly higher than the lowest one of the run."""
+        existing = [score for score in self.scores if score.name != rejected_name and self.has_directory(score)]
+        return self.select_last_healthy(existing, rejected_name)
+
+    def select_last_healthy(self, candidates: list[Score], rejected_name: str | None = None) -> Score | None:
+        """Like `find_last_healthy`, among `candidates`, which are in the order of training and need no directory."""
         scores = [score for score in self.scores if score.name != rejected_name]
         lowest = min(scores, key=lambda score: score.loss, default=None)
-        existing = (score for score in reversed(scores) if score.loss < math.inf and self.has_directory(score))
+        finite = (score for score in reversed(candidates) if score.loss < math.inf)
         loss_scale = next((abs(score.loss) for score in self.scores if score.loss < math.inf), 0.0)
-        return next((score for score in existing if lowest and not score.is_clearly_worse(lowest, loss_scale)), None)
+        return next((score for score in finite if lowest and not score.is_clearly_worse(lowest, loss_scale)), None)
 
     def has_directory(self, score: Score) -> bool:
         return score.name != START_NAME and (self._directory / score.name).is_dir()

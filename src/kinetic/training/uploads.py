@@ -18,7 +18,7 @@ from kinetic.errors import DataError, FileAccessError, KineticError
 from kinetic.paths import convert_storage_errors
 from kinetic.storage.checkpoint_format import MANIFEST_NAME, Checkpoint
 from kinetic.training.retention import UPLOAD_NAME_PATTERN, list_checkpoints
-from kinetic.training.scores import BEST_NAME, FINAL_NAME
+from kinetic.training.scores import BEST_NAME, FINAL_NAME, Score
 from kinetic.training.selection import CheckpointSelector
 from kinetic.training.service import MonitorService
 from kinetic.training.upload_prefix import LATEST_NAME, ManifestSummary, UploadPrefix
@@ -89,6 +89,7 @@ class Uploader:
         self._lock = threading.Lock()
         self._summaries: dict[Path, tuple[int, ManifestSummary | None]] = {}  # with the manifest's hash; None: damaged
         self._ranks: dict[str, float] = {}  # by digest, also of checkpoints that retention has deleted since
+        self._scores: dict[str, Score] = {}  # by `periodic_name`, until its upload is deleted
         self._damaged_digests: set[str] = set()  # of uploads
         self._unranked_names: list[str] | None = None  # uploads of earlier monitors that may be better than `best`
         self._uploaded_state: object = None
@@ -145,6 +146,7 @@ class Uploader:
                 summary = local.get(self._directory / score.name)
                 if digest := score.checkpoint_digest or (summary and summary.sha256):
                     self._ranks[digest] = table.compute_rank(score)
+                    self._scores[ManifestSummary(digest, score.microbatch_count, {}).periodic_name] = score
         return local, self._find_local_best(), has_current_scores, len(self._ranks), len(self._selector.pending_paths)
 
     def _list_local(self) -> dict[Path, ManifestSummary]:
@@ -255,14 +257,20 @@ class Uploader:
         return current.sha256 in self._ranks and not self._prefix.is_intact(name)
 
     def _delete_old_uploads(self) -> None:
-        """Keep the newest complete uploads even if the user clears the output directory."""
+        """Keep the newest complete uploads and the last healthy one even if the user clears the output directory."""
         prefix, keep_count = self._prefix, self._selector.job.config.monitor.checkpoint_count
         retained_names = {*(self._unranked_names or ()), *(item.periodic_name for item in self._list_local().values())}
-        for name in self._sort_newest_first([n for n in prefix.list_periodic_names() if n in self._sequence_numbers]):
+        names = prefix.list_periodic_names()
+        self._read_local_state()
+        scores = {name: self._scores[name] for name in sorted(names) if name in self._scores}
+        healthy = self._selector.table.select_last_healthy(list(scores.values()))
+        retained_names |= {name for name, score in scores.items() if score is healthy}
+        for name in self._sort_newest_first([name for name in names if name in self._sequence_numbers]):
             if keep_count > 0:
                 keep_count -= prefix.has_checkpoint(name)
             elif name not in retained_names and name not in map(prefix.read_link, (LATEST_NAME, BEST_NAME)):
                 prefix.delete_checkpoint(name)
+                self._scores.pop(name, None)
 
 
 def _is_imported(path: Path) -> bool:

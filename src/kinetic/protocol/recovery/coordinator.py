@@ -68,6 +68,8 @@ _TAKEOVER_TIMEOUTS = 2  # a coordinator whose status is unchanged for this many 
 _POLL_SECONDS_PER_WORKER = 0.002  # bounds the requests of all waiting workers together
 # Each failed attempt uses up terms, so after this many they are a minute or more apart.
 _QUICK_ATTEMPT_COUNT, _SLOW_ATTEMPT_TIMEOUTS = 50, 60
+# A history that the job leaves may have had recoveries too. The job's ids exceed that history's after 127 of them.
+_SKIPPED_TERMS = 256 * UNCOMMITTED_TERMS_MAX
 _PROBED_HOST_COUNT = 16  # bounds the requests with which a worker looks for more disks than the coordinator reaches
 _TAKEOVER_KEY = -1  # among the stages whose copies are awaited
 NO_ADDRESS = "127.0.0.1:0"  # No process listens on port 0.
@@ -109,6 +111,7 @@ class Coordinator:
         self._status_revision, self._status_changed_at = -1, math.inf
         self._probed_at, self._reaches_domains = math.inf, False  # see `_is_coordinator_isolated`
         self._attempt_count, self._marked_revision = 0, math.inf
+        self._has_skipped_terms = False  # Its later attempts start from that epoch.
         self.status = RecoveryStatus()
 
     async def await_epoch(self) -> int:
@@ -152,6 +155,8 @@ class Coordinator:
         epoch = (max(state.epoch, survey.term_max) // UNCOMMITTED_TERMS_MAX + 2) * UNCOMMITTED_TERMS_MAX
         if epoch + UNCOMMITTED_TERMS_MAX > TERM_MAX:
             raise KineticError(f"the job has used all {TERM_MAX} terms; start a new run from a checkpoint")
+        if not self._has_skipped_terms and _may_leave_history(survey) and epoch + _SKIPPED_TERMS < TERM_MAX // 2:
+            epoch, self._has_skipped_terms = epoch + _SKIPPED_TERMS, True
         self._attempt_count += 1
         state = replace(state, epoch=epoch)
         revision = await swap_record(self._host, STATE_KEY, revision, msgspec.json.encode(state), self._list_guards())
@@ -379,6 +384,11 @@ class Coordinator:
             return f"stage {stage}'s version has {len(copies)} of durable_copies={plan.durable_copies} copies ({error})"
         is_single_zone = spread.zone_count < plan.durable_zones
         return replace(version, id=commit_id, locations=tuple(copies.values()), is_single_zone=is_single_zone)
+
+
+def _may_leave_history(survey: _Survey) -> bool:
+    """Return whether a late disk may have later commits: a loss is accepted, or a disk is from a backup."""
+    return bool(survey.selection.risks) or any(report.is_restored for report in survey.reports.values())
 
 
 def _get_stored_roster(records: Records, stored: Mapping[int, CommitRecord], members: Sequence[Member]) -> RosterRecord:
