@@ -13,15 +13,17 @@ that it started from. Two versions share their history up to an id exactly if bo
 
 | Part | Rule |
 |---|---|
-| A new branch | After an election, and after the leader has lost a replica or failed to write to a holder. A handover keeps the branch. |
-| Proof of a loss | A file whose *parent* is outside the job's history. A leader writes a version only after its parent's acknowledgement. |
+| A new branch | After an election, a lost replica, or a commit without a holder of its parent. Unless that holder has failed or was late, a change of holders starts at most one in a failure timeout. A handover keeps the branch. |
+| Proof of a loss | A file whose *parent* is outside the job's history. A leader writes a version only after its parent's acknowledgement. Or a file outside that history whose own acknowledgement the disk has recorded. |
+| An acknowledgement | After the swap of a commit with step records, the leader sends one message without a reply to each holder, which renames an empty file in `acknowledged/`. The periodic check repeats it from the store. |
+| Earlier branches | The periodic check splices the record's 32 onto a branch log of 4,096, in the disk's `roster` file and in the store, and each refills the other. A disk whose newest file precedes the log keeps and reports its files, except the job's pins. |
 | A write | It carries the lineage of the commit that justifies its deletions. A disk with such a proof refuses it. |
 | The periodic check, the start and the exit of a worker | They read the store, and move the whole other branch to `missed/`. `status` warns. |
 | A recovery that finds both | It leaves out a branch that has higher ids but no more steps than the store's ([bug 900](bugs/900-recovery-selects-shorter-branch.md)). |
 | The other branch has higher ids and more steps, and the job has had [no recovery since the fork](bugs/953-late-disk-of-same-epoch.md) | The disk starts a recovery instead, as before. The disks of the shorter branch then keep and report theirs. |
 
 Two histories stay on one branch only if one leader continues in both, so it was restored with its memory. It then misses the late
-machine, as a replica or as a holder, and starts a branch within a failure timeout.
+machine, as a replica or as a holder, and starts a branch. Until then it repeats the lost ids, so each version has a nonce, and each branch names its parent's.
 
 ## Options
 
@@ -33,6 +35,11 @@ machine, as a replica or as a holder, and starts a branch within a failure timeo
 | The chain of step records | It is complete, but a deletion would need the logs of other disks. Not built. |
 | A write moves the other branch to `missed/` | A deposed leader of the lost history could then remove the job's own version from its holders. Not built. |
 | A recovery whenever the disk has higher ids | Built first, since it was the old rule. In the first simulated seed, a leader that had never lost its term was at step 1,614, and the recovery offered step 207 of a later term. Hence "and more steps". |
+| Keep every file that may have been in flight | It needs no message, but either warns after ordinary failovers or tells nobody, and takes a version's space on each disk. Not built. |
+| Announce every commit | Built first. A term's first commit has no step, and 19 of 90 simulated seeds reported its loss as lost steps. |
+| Take a file's *name* as the proof of its parent's acknowledgement | Built first, and a test caught it: a damaged file then proved a loss. |
+| Keep and report every file older than 32 branches, without a log | An old pin is that old in any job with churn, so its release would warn. Not built. |
+| All branches in the commit record | With 20 a stage and hour, a week's take 54 KB in every heartbeat, for the commit and each pin. Not built. |
 | No lineage in the pins of a commit record | Not built: a pin equals its commit everywhere, and the checkers rely on that. |
 | No lineage in step record blocks | Built. The audit compared whole states, so most groups of seeds failed until it left this field out. |
 
@@ -40,24 +47,39 @@ machine, as a replica or as a holder, and starts a branch within a failure timeo
 
 These remain bugs, each with a test in `tests/known_bugs/test_recovery_limits.py`.
 
-**Continuing from the lost steps (501, 720).** In history A, the machines S are destroyed at time t, and the others then pause or lose the store for some seconds. In history B, S
-continues during those seconds and saves steps on its own disks; then the store, with its memory, returns to t, and S is late. Every file, message and clock
-outside S is the same in both until S returns, and nothing bounds that. A job that continues in A therefore loses steps in B, and one that waits in B
-waits for an operator in A. Only a commit that needs a disk outside S prevents B. For every S, that means a majority of the job's disks in each commit, or the
-consent of the previous holders to each change of holders, and then the loss of those holders stops the job. The same argument holds for a start
-with the store and two or more disks rolled back, where A is a power failure that destroys one machine.
+### Continuing from the lost steps (501, 720)
 
-The gap timer only chooses between the two: after 4 F without the store, the job takes the state for B and asks the disks. So in this one state, safety depends
-on a timer. Since this change, the timer decides only whether the job *continues from* the steps. Their files are kept either way, with two exceptions:
+In each pair, every file, record, message and clock outside the machines S is the same until S returns, and nothing bounds that time. So a job that continues in A loses steps in B,
+and one that waits in B waits for an operator in A. `tests/simulation/test_forks.py` runs both pairs, compares the store's records and the other disks byte for byte, and requires A to continue.
 
-**One lost commit (720).** A leader writes a version to its disks and dies before the swap, or it dies after the swap and the store is rolled back. The disks and the store are the same in both, and the first
-happens at many failovers. Keeping every such file would fill the disks and warn after ordinary failures. An acknowledgement on the disks would cost a second round of fsyncs for each commit, and would
-only move the window to before that round.
+| | A: an ordinary fault | B: a rollback |
+|---|---|---|
+| 720: 4 machines, 2 copies | At t, the leader and one follower pause for 3.5 s, and the two machines S are destroyed. | The same two pause. S elects a leader and saves steps for 3 s, and then stops. The store returns to t with its memory. |
+| 501: 5 machines, 3 copies | At t the power fails, and the one holder S is destroyed. The others start 2 s later. | At t the two other machines stop. The holders save steps for 2 s, and stop. The store and two holders return to t, and all but S start. |
 
-**More than 32 branches (720).** A disk that returns after 32 further elections or lost replicas of the stage cannot place its files, and deletes them. Keeping them would warn about
-every machine that returns late to a job with much churn. A longer list costs space in every heartbeat.
+| Attempt | A | B |
+|---|---|---|
+| Today's rules | From step 110 to 3,055 in 60 simulated seconds, and from 107 to 5,050 | Loses steps in both |
+| A gap is any silence of one failure timeout (first pair) | Waits for the operator at step 110 | Waits, and loses nothing |
+| Any number of restarted disks may be snapshots (second pair) | Waits for the operator at step 107 | Waits, and loses nothing |
+| Every commit needs a majority of the job's disks, or the previous holders' consent to new ones | The loss of those disks stops the job, and commits wait for more disks. Not built. | No loss |
+| Compare the store's elapsed time, or the wall clock, with the worker's | It would separate the first pair only until the store's machine pauses too, or the restored clock is corrected. Not built. | |
+
+The gap timer only chooses between A and B: after 4 F without the store, the job takes the state for B and asks the disks. So in this one state, safety depends
+on a timer. It decides only whether the job *continues from* the steps. Their files are kept either way, with one exception.
+
+### One lost commit that was not announced (720)
+
+In A, a leader writes a version to its disks, and they all fail before the swap. In B, they fail just after the swap, and the store is rolled back. The disks and the store are the same, and A happens at many
+failovers, so a warning would follow ordinary failures. The announcement limits B to the time from the swap to the holder's fsync. To remove it, clients would have to count a step as saved only after
+that fsync, which is a second round for each commit.
 
 ## Cost
 
-A branch takes about 11 bytes, so a version's state grows by at most about 370, in the file and for the commit and each pin of the commit record. A disk reads the header and the state
+A branch takes about 16 bytes, so a version's state grows by at most about 530, in the file and for the commit and each pin of the commit record. A disk reads the header and the state
 of each new file once. The format version is 6; files of earlier formats count as made before the first branch.
+
+COSTS
+
+From a stage's 16th branch on, a disk with its files makes two more reads of the store after each new branch, and rewrites its `roster` file; one of them also writes the log, of at most 70 KB.
+A disk that returns after 4,096 branches warns without a proof, and so does one that is 32 behind if the log has a gap: the store was emptied and no disk has refilled it yet, or 32 branches began between two checks.

@@ -10,7 +10,11 @@ continued from the snapshot. When those machines returned, they deleted the step
 **Fix, in part.** Versions name their [branches](../branches.md), so a disk that returns moves the steps to `missed/` and `status` warns, also without a
 recovery and whatever the roster says.
 
-**Still open.** The job continues without those steps; a single lost commit is deleted; and so are the files of a disk that returns after 32 branches. [branches.md](../branches.md#what-no-protocol-can-do)
+**Second fix.** Three kinds of lost steps were still deleted silently. A single commit looked like one in flight, so its holders now record its acknowledgement. If that disk answers before the job has
+saved again, the job even continues from the commit. Files older than 32 branches could not be compared, so a branch log names 4,096, and older ones are kept. A leader that was restored with its memory
+repeated ids on the same branch (found by reading), so each version has a nonce.
+
+**Still open.** The job continues without those steps, and a single commit is deleted by a disk that failed before it had recorded the acknowledgement. [branches.md](../branches.md#what-no-protocol-can-do)
 shows why. The documents had called these states assumptions of P1. They are bugs, with expected failures in `tests/known_bugs/test_recovery_limits.py`.
 
 **Tests.** `tests/cluster/test_forks.py`, `tests/unit/test_missed_versions.py` and `tests/simulation/test_forks.py`. Every other simulated job fails if a disk reports a fork.

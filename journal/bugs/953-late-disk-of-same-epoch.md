@@ -13,5 +13,11 @@ started a recovery that replaced everything saved since the restore. Nothing was
 
 **Wrong guess.** The first rule for branches let the one with more steps win, which overrode the operator's decision here.
 
-**Not changed.** The two histories still share commit ids, so `audit` reports that their step records differ. If the lost history had more recoveries than the job,
-its disk stops the job with an error that asks for `kinetic recover --force`.
+**Second fix.** The two histories still shared commit ids. So `audit` reported that their step records differed, a late disk with more recoveries stopped the job, and an empty store
+chose the lost history. A recovery that accepts a loss, or finds a restored disk, now skips 256 epochs, so its ids exceed those of a lost history with up to 127 recoveries. The tests are
+`test_restored_job_shares_no_commit_id_with_a_lost_history_that_has_had_recoveries` and `test_empty_store_continues_a_restored_job_although_a_disk_has_the_lost_history`.
+
+**Cost.** Terms have 32 bits. After about 830 such recoveries half of them are used, and no further recovery skips any.
+
+**Still open.** Two restores of one backup see the same disks, and so choose the same epoch (`tests/known_bugs/test_recovery_limits.py`). A random epoch would separate their ids but not order
+them. One from the wall clock would order them, but there are only 429,000 epochs, which is 298 days in minutes. Neither was built.

@@ -5,6 +5,9 @@ import pytest
 from kinetic.protocol import lineage
 from tests.simulation.forks import run_with_fork
 from tests.simulation.model import Violation
+from tests.simulation.rollbacks import restore_memory_snapshot
+from tests.simulation.test_rollbacks import start_machines, start_stage
+from tests.simulation.test_store_recovery import list_holders, stop_machines
 
 SEEDS = range(6)
 
@@ -18,3 +21,52 @@ def test_checker_notices_disks_that_compare_only_commit_ids(monkeypatch):
     with pytest.raises(Violation, match="lost versions was deleted"):
         for seed in SEEDS:
             run_with_fork(seed)
+
+
+def read_visible_state(cluster, machines):
+    """Return all that `machines` can read while the others are down."""
+    return dict(cluster.store.records), [(dict(item.disk.files), item.disk.state) for item in machines]
+
+
+def pause_two_machines(*, has_rollback):
+    """The other two are destroyed, or else save steps until the store is restored with its memory."""
+    cluster = start_stage(4)
+    idle_machine = next(machine for machine in cluster.machines if machine not in list_holders(cluster, 0))
+    paused = [cluster.get_leader(0), idle_machine]
+    others = [machine for machine in cluster.machines if machine not in paused]
+    for machine in paused:
+        machine.process.pause_for(3.5)
+    cluster.scheduler.run_for(0.1)  # for the requests in flight
+    records = dict(cluster.store.records)
+    stop_machines(cluster, [] if has_rollback else others)
+    cluster.scheduler.run_for(3)
+    if has_rollback:
+        stop_machines(cluster, others)
+        restore_memory_snapshot(cluster, records)
+    return cluster, paused
+
+
+def fail_power(*, has_rollback):
+    """One holder is destroyed, or else the three save steps until the store and the other two are rolled back."""
+    cluster = start_stage(5, durable_copies=3)
+    *restored, late = holders = list_holders(cluster, 0)
+    records, snapshots = dict(cluster.store.records), [(dict(item.disk.files), item.disk.state) for item in restored]
+    stop_machines(cluster, [machine for machine in cluster.machines if not (has_rollback and machine in holders)])
+    cluster.scheduler.run_for(2)
+    stop_machines(cluster, holders)
+    for machine, snapshot in zip(restored, snapshots, strict=True):
+        machine.disk.files, machine.disk.state = snapshot
+    cluster.store.replace_server(records)
+    start_machines(cluster, machines := [machine for machine in cluster.machines if machine is not late])
+    return cluster, machines
+
+
+@pytest.mark.parametrize("inject_fault", [pause_two_machines, fail_power])
+def test_job_outlasts_the_ordinary_fault_that_leaves_the_same_state_as_an_unnoticed_rollback(inject_fault):
+    """These are the pairs of executions in journal/branches.md. A fix of bug 501 or 720 must tell them apart."""
+    ordinary, rolled_back = inject_fault(has_rollback=False), inject_fault(has_rollback=True)
+    assert read_visible_state(*ordinary) == read_visible_state(*rolled_back)
+    saved_step, lost_step = (item[0].commit_records[0].commit.state.step for item in (ordinary, rolled_back))
+    assert saved_step < lost_step
+    ordinary[0].scheduler.run_for(20)
+    assert ordinary[0].commit_records[0].commit.state.step > lost_step
