@@ -263,6 +263,16 @@ def test_late_disk_keeps_lost_commits_after_any_number_of_branches(run, has_log)
     assert len(checksums) == len(lost) + (not has_log)  # Without the log, the common ancestor is incomparable too.
 
 
+def test_copy_from_a_recovery_justifies_no_deletion_of_incomparable_files(run):
+    lost, saved = fork_history(run, 2, [20, 30], 3, [21])
+    start_branches(run, saved, 2 * BRANCH_COUNT, has_checks=False)
+    assert run.recover().is_recovered
+    commit = run.read_record(0).commit
+    request = CopyRequest(0, commit.id, commit.sha256, ("source",), b"", None, ())
+    run.open_disk("c").write_version(request, run.version_data[commit.sha256])
+    assert lost[-1].sha256 in check_returned_disk(run, "c")[1] and run.get_version_path("c", 0, commit).exists()
+
+
 def test_disks_restore_the_branch_log_of_an_empty_store(run):
     start_branches(run, write_branch(run, None, 1, [10, 20], "abc")[-1], 2 * BRANCH_COUNT)
     delete_branch_log(run)

@@ -62,14 +62,15 @@ def select_forked_files(
 def select_incomparable_files(
     files: Mapping[CommitId, StageState], saved: Lineage, pin_ids: Collection[CommitId], log: BranchLog
 ) -> list[CommitId]:
-    """Return the unpinned `files`, if even the newest precedes every branch that `saved` and `log` name.
+    """Return the unpinned `files` that precede every branch that `saved` and `log` name, if the newest is among them.
 
-    The newest decides, since a disk has compared its other files with that one's history before it wrote it.
+    A disk has compared its other files with the newest one's history before it wrote it, unless a recovery sent it.
     """
-    if not files or (newest_id := max(files)) in pin_ids:
-        return []
-    is_comparable = _get_lineage(newest_id, files[newest_id]).id > extend_branch_log(log, saved)[0].parent_id
-    return [] if is_comparable else sorted(files.keys() - set(pin_ids))
+    first_id = extend_branch_log(log, saved)[0].parent_id
+    file_ids = [
+        item for item, state in files.items() if _get_lineage(item, state).id <= first_id and item not in pin_ids
+    ]
+    return sorted(file_ids) if max(files, key=lambda item: (item.number > 0, item), default=None) in file_ids else []
 
 
 def is_outranked(file_id: CommitId, state: StageState, record: CommitRecord) -> bool:
