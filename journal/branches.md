@@ -79,7 +79,8 @@ that fsync, which is a second round for each commit.
 A branch takes about 16 bytes, so a version's state grows by at most about 530, in the file and for the commit and each pin of the commit record. A disk reads the header and the state
 of each new file once. The format version is 6; files of earlier formats count as made before the first branch.
 
-COSTS
+The announcement adds one message to each other holder of a commit, and a rename and an fsync there. No commit waits for them. On a busy machine, they took 1.0 ms (at most 19; 0.3 ms of processor time)
+after the 14.8 ms of a 1 MiB version, as medians of 100. The effect on a job's throughput was not measured.
 
 From a stage's 16th branch on, a disk with its files makes two more reads of the store after each new branch, and rewrites its `roster` file; one of them also writes the log, of at most 70 KB.
 A disk that returns after 4,096 branches warns without a proof, and so does one that is 32 behind if the log has a gap: the store was emptied and no disk has refilled it yet, or 32 branches began between two checks.

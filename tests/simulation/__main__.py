@@ -10,6 +10,7 @@ from functools import partial
 
 from tests.simulation.forks import run_with_fork
 from tests.simulation.model import Violation
+from tests.simulation.rollbacks import run_with_rollback
 from tests.simulation.runs import run_seed
 
 
@@ -28,14 +29,16 @@ def main():
     parser.add_argument("stop", type=int, nargs="?", help="one more than the last seed; omit to run one seed")
     parser.add_argument("--processes", type=int, default=2)
     parser.add_argument("--trace", action="store_true", help="print every message and fault of one seed")
-    parser.add_argument("--forks", action="store_true", help="run the range with rollbacks that the job cannot notice")
+    kinds = parser.add_mutually_exclusive_group()
+    kinds.add_argument("--rollbacks", action="store_true", help="run the range with snapshots of the store and a disk")
+    kinds.add_argument("--forks", action="store_true", help="run the range with rollbacks that the job cannot notice")
     arguments = parser.parse_args()
     if arguments.stop is None:
         print(dict(run_seed(arguments.start, is_tracing=arguments.trace)))
         return 0
     started_at, totals, failure_count = time.monotonic(), Counter(), 0
     seeds = range(arguments.start, arguments.stop)
-    run_job = run_with_fork if arguments.forks else run_seed
+    run_job = run_with_fork if arguments.forks else run_with_rollback if arguments.rollbacks else run_seed
     with multiprocessing.get_context("fork").Pool(arguments.processes) as pool:
         for seed, statistics, failure in pool.imap_unordered(partial(try_seed, run_job), seeds, chunksize=4):
             totals.update(statistics)
