@@ -15,7 +15,7 @@ begun. A machine that left a one-replica chain stalled it until a spare had take
 | Placement | A function of the slot, and one read of the candidates' records for their failure domains | A coordinated assignment, which would have to follow every restart. A zone preference is one more key in `select_stages`. |
 | When to build | At the start, within a budget of time | On demand, which was lending's delay. |
 | A spare that gets a slot | Saves, hands over and restarts | Turning its standby into the slot's replica in place: a member's identity would change within a term, and the other standbys' memory would stay. |
-| Buffers that passes change, with one replica | No standbys | The only replica continues from its own passes, so a standby's first passes would start from older values. |
+| Buffers that passes change, with one replica | Only the leader runs batches ([600](bugs/600-no-standbys-with-buffers.md)) | No standbys, the first choice: it needs to know in advance whether a pass can change a buffer. |
 
 ## Measurements
 

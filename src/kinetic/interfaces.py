@@ -200,6 +200,13 @@ class LeadLimit(Struct, frozen=True):
     covers_outage: bool = True  # whether `steps` does not apply once true gradients have stopped arriving
 
 
+class UpdateOrigin(Struct, frozen=True):
+    """Where the passes of update sums ran, if each continues from the buffers that its process's previous one left."""
+
+    is_local: bool  # all ran in the optimizer's process, with weights that this optimizer has published
+    changes: range  # the indices of those that changed a buffer, among such passes of their process and optimizer
+
+
 class StageOptimizer(Protocol):
     """One stage's weights, predictor and optimizer state. Equal states and calls give equal results, bit for bit.
 
@@ -208,6 +215,12 @@ class StageOptimizer(Protocol):
 
     def add_update(self, sums: bytes) -> None:
         """Add update sums to the open sum, which is not part of `dump_state`."""
+
+    def read_origin(self, sums: bytes) -> UpdateOrigin | None:
+        """Return None if the passes of these update sums are independent. Any thread may call it."""
+
+    def has_changed_buffers(self) -> bool:
+        """Return whether passes with an `UpdateOrigin` have changed a buffer of the state that was loaded."""
 
     def add_feedback(self, sums: bytes, arrival: Arrival) -> None:
         """Add feedback sums to the saved state."""
@@ -253,7 +266,6 @@ class ModelProfile(Struct, frozen=True):
     has_trained_weights: bool = False  # whether they are from `model.initial_weights` or have trained spectra
     parameter_counts: list[int] | None = None  # the results of `Model.count_parameters`
     state_bytes: int = 0  # an estimated upper bound of the largest `StageOptimizer.dump_state` result
-    needs_sole_replica: bool = False  # each pass of the only replica changes buffers that the next one reads
     target_variance: float | None = None  # see `measure_target_variance`; `create_job` sets it
     chain: dict[str, Any] | None = None  # the fields of a `ChainProfile` of the PyTorch back end
     signatures: bytes | None = None  # the encoded `StageSignature` of each stage of a PyTorch model

@@ -19,10 +19,13 @@ class Layer(nn.Linear):
     def __init__(self, *sizes, counts_passes):
         super().__init__(*sizes)
         self.counts_passes = counts_passes
-        self.register_buffer("count", torch.zeros(()), persistent=counts_passes)
+        self.register_buffer("count", torch.zeros((), dtype=torch.int64))
+        self.register_buffer("visits", torch.zeros(7))
 
     def forward(self, values):
-        self.count += self.training and self.counts_passes
+        if self.training and self.counts_passes:  # The differences of two processes would not add up.
+            self.visits[self.count % 7] += 1
+            self.count += 1
         return super().forward(values)
 
 
@@ -31,7 +34,8 @@ def build_model(counts_passes=False, fails_again=False):
     call_count += "supervisor" in sys.argv[0]
     if fails_again and call_count > 1:
         raise RuntimeError("one build a process")
-    return [nn.Sequential(Layer(8, 16, counts_passes=counts_passes), nn.BatchNorm1d(16)), nn.Linear(16, 4)]
+    first, last = Layer(8, 16, counts_passes=counts_passes), Layer(16, 4, counts_passes=counts_passes)
+    return [nn.Sequential(first, nn.BatchNorm1d(16)), last]
 """
 
 
@@ -123,9 +127,19 @@ def test_standby_of_a_pytorch_stage_takes_over_a_slow_worker_and_counts_each_bat
     job.assert_audit_passes()
 
 
-def test_sole_replica_whose_passes_change_a_buffer_has_no_standby(create_job):
-    job = create_pytorch_job(create_job, {"model.arguments.counts_passes": True}, 40)
-    assert job.run_training().returncode == 0 and not job.run.plan.has_standbys
+@pytest.mark.parametrize("stage", [0, 1])
+def test_standby_continues_the_buffers_of_a_sole_replica_with_each_batch_once(create_job, stage):
+    job = create_pytorch_job(create_job, THROTTLED | {"model.arguments.counts_passes": True}, 700)
+    job.block_completion()
+    training = job.start_training()
+    job.wait_for_replicas()
+    with slow_processes(job.get_pids(stage), 10):
+        wait_for_steps_of_standby(job, stage)
+    job.allow_completion()
+    assert training.wait_for_exit() == 0, training.read_output()
+    tensors = load_file(job.final_directory / "model.safetensors")
+    assert [item.tolist() for name, item in tensors.items() if name.endswith("visits")] == [[100] * 7] * 2
+    job.assert_audit_passes()
 
 
 def test_failed_build_of_a_standby_does_not_stop_the_job(create_job):

@@ -38,10 +38,10 @@ def test_earlier_stages_train_to_their_limit_before_a_stage_with_slow_links():
 
 
 @pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 600: these jobs have no standbys")
-@pytest.mark.parametrize(("rule", "needs_sole_replica"), [("synthetic", True), ("backprop", False), ("delayed", False)])
-def test_job_with_one_replica_has_standbys(rule, needs_sole_replica):
+@pytest.mark.parametrize("rule", ["backprop", "delayed"])
+def test_job_with_one_replica_has_standbys(rule):
     config = load_config(None, ["model.stages=4", "cluster.replicas=1", f"training.rule={rule}"])
-    plan = create_plan(config, 10**4, 1 << 30, None, None, needs_sole_replica=needs_sole_replica)
+    plan = create_plan(config, 10**4, 1 << 30, None, None)
     check_promise(plan.has_standbys, "plan.has_standbys is False")
 
 

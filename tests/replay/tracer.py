@@ -150,6 +150,9 @@ class _TracedOptimizer(_Proxy):
         self._id = secrets.token_hex(4)
         _write_call(trace.CreateOptimizer(self._id, stage, state_digest))
 
+    def read_origin(self, sums: bytes) -> Any:
+        return self._target.read_origin(_remove_nonce(sums))
+
     def add_update(self, sums: bytes) -> None:
         _write_call(trace.AddSums(self._id, Kind.UPDATE, compute_digest(sums), None))
         self._target.add_update(_remove_nonce(sums))

@@ -314,6 +314,12 @@ class FakeOptimizer:
     def get_lead_limit(self):
         return LeadLimit() if self.get_metrics()["trust"] else select_lead_limit(self._cluster.scenario, self._state)
 
+    def read_origin(self, sums):
+        return None
+
+    def has_changed_buffers(self):
+        return False
+
     def is_awaiting_pass(self):
         return False
 

@@ -97,7 +97,6 @@ def create_plan(
     first_microbatch: int | None,
     *,
     state_bytes: int = 0,
-    needs_sole_replica: bool = False,
 ) -> Plan:
     cluster, limits, stage_count = config.cluster, config.limits, config.model.stages or 0
     worker_count, is_local = stage_count * cluster.replicas, cluster.store is None
@@ -157,10 +156,7 @@ def create_plan(
         tree_replicas_min=None if cluster.reduction else _TREE_REPLICAS_MIN,
         reduction=cluster.reduction or ("tree" if cluster.replicas >= _TREE_REPLICAS_MIN else "leader"),
         is_elastic=cluster.move_workers and not is_local,
-        has_standbys=cluster.move_workers
-        and config.training.rule == "synthetic"
-        and stage_count > 1
-        and not needs_sole_replica,
+        has_standbys=cluster.move_workers and config.training.rule == "synthetic" and stage_count > 1,
         interim_backlog_steps=limits.interim_backlog_steps if config.training.rule == "synthetic" else None,
     )
     if _has_lookahead(config) and cluster.replicas == 1 and stage_count >= _LONG_CHAIN_STAGES:

@@ -306,7 +306,6 @@ def create_job(
         previous_plan,
         restored_count if is_drained else None,
         state_bytes=model.profile.state_bytes,
-        needs_sole_replica=model.profile.needs_sole_replica,
     )
     return Job(
         run_id=secrets.token_hex(8),

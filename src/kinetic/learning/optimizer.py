@@ -8,7 +8,7 @@ from functools import partial
 import numpy as np
 
 from kinetic.errors import DataError, NonFiniteError
-from kinetic.interfaces import Arrival, LeadLimit, Tensors
+from kinetic.interfaces import Arrival, LeadLimit, Tensors, UpdateOrigin
 from kinetic.learning.adamw import AdamW, Updater
 from kinetic.learning.divergence import STATE_NAME as _DIVERGENCE_NAME
 from kinetic.learning.divergence import DivergenceDetector, read_detector_state
@@ -334,6 +334,12 @@ class FlatOptimizer:
             metrics |= {"trust": self._get_trust(rule), "agreement": rule.true_agreement.cosine}
             metrics |= {"real_loss": averages.real_loss, "delay_steps": averages.delay_steps}
         return metrics | (self._detector.get_metrics() if self._detector else {})
+
+    def read_origin(self, sums: bytes) -> UpdateOrigin | None:
+        return None
+
+    def has_changed_buffers(self) -> bool:
+        return False
 
     def is_awaiting_pass(self) -> bool:
         return False

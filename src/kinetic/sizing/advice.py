@@ -174,7 +174,6 @@ def _replace_step_size(job: Job, microbatches_per_step: int) -> Job:
     plan = create_plan(
         *(config, job.plan.microbatch_count, job.plan.buffer_bytes, None, None),
         state_bytes=profile.state_bytes,
-        needs_sole_replica=profile.needs_sole_replica,
     )
     return replace(job, config=config, plan=plan)
 

@@ -230,6 +230,8 @@ class Leader:
         """Return whether a handover, step or snapshot has failed, or another replica might reach the disks or store."""
         if self._committer.has_lost_snapshot or self._handover.is_overdue:
             return True
+        if self._stepper and self._stepper.pass_sequence.has_gap:
+            return True
         if self._stepper and self._stepper.is_hung and self._has_candidate() and not self._has_recent_stall():
             return True
         loader = (self._recomputation and self._recomputation.loader) or self._loader
@@ -607,6 +609,7 @@ class Leader:
         self.followers.mark_members(self._step_monitor.usual_seconds)
         has_changed = self.standbys.update_members(is_complete=self.has_members)
         accepted = self._stepper.accepted[Kind.UPDATE] if self._stepper else None
+        self._router.is_sequential = self._stepper is not None and self._stepper.pass_sequence.is_sequential
         has_changed |= self._router.update_routing(
             self.followers.members, optimizer_seconds, accepted, is_complete=self.has_members
         )

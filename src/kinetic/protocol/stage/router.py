@@ -32,6 +32,7 @@ class Router:
         self.deposed_address: str | None = None  # the previous leader, until its links have timed out
         self.is_lagging = self.lacks_capacity = False  # the latter never counts retired replicas
         self._is_slower_than_upstream = False
+        self.is_sequential = False  # see `sequence`
         self.step_seconds = 0.0  # with the next field, see `CommitRecord.step_seconds`
         self.upstream_step_seconds = 0.0
 
@@ -44,12 +45,13 @@ class Router:
         """
         if not followers:
             return False
-        overdue = self._list_overdue(followers)
+        local = [item for item in followers if self.is_sequential and item.report.member == self._context.member]
+        overdue = [item for item in self._list_overdue(followers) if item not in local]
         present = [item for item in followers if item not in overdue and item.is_present]
         previous_lag, active = (self.is_lagging, self.lacks_capacity), [item for item in present if not item.is_retired]
         has_replaced = any(item.report.member.is_standby for item in active)
         self._update_lag([item.report for item in active], optimizer_seconds, has_replaced=has_replaced)
-        active = active or present or followers
+        active = local or active or present or followers
         active = [item for item in active if not item.report.is_full] or active
         stalled = [] if accepted is None else self._list_stalled(followers, active)
         counts = self._divider.divide_cycle(followers, [item for item in active if item not in stalled])

@@ -30,6 +30,7 @@ from kinetic.protocol.invariants import require_empty, require_equal
 from kinetic.protocol.ledger import Ledger, decode_ids, encode_ids
 from kinetic.protocol.messages import Contribution, Kind, StepperState, Weights
 from kinetic.protocol.records import StageState, StepRecord
+from kinetic.protocol.stage.sequence import PassSequence
 
 _HANG_RATIO = 8  # a step is hung after this many failure timeouts, and as many times the longest step
 _TIMED_STEP_COUNT = 15
@@ -59,6 +60,7 @@ class Stepper:
         is_delayed = context.plan.rule == "delayed" and context.stage < context.plan.stage_count - 1
         self._lead_steps = context.plan.max_staleness_steps if is_delayed else 1  # of forward passes over the steps
         self.optimizer, self._publish = optimizer, publish
+        self.pass_sequence = PassSequence(optimizer, is_enabled=context.plan.has_standbys)
         self._weights_term, self.pinned_cut = state.weights_term, state.pinned_cut
         self.step, self.sequence, self.feedback_step = state.step, state.sequence, state.feedback_step
         self.applied, self.accepted = Ledger(state.applied), decode_ledgers(state)
@@ -161,6 +163,8 @@ class Stepper:
             return False
         if kind == Kind.UPDATE:
             if self._has_predictor and self.step + 1 - min(message.steps) > self._plan.max_staleness_steps:
+                return False
+            if not self.pass_sequence.admit_update(message.data):
                 return False
             self._open_batches += message.batches
             self.accepted[kind] |= batches

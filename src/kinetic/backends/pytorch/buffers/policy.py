@@ -18,7 +18,7 @@ from kinetic.backends.pytorch.passes.boundary import move_outputs
 from kinetic.backends.pytorch.passes.named_inputs import convert_first_inputs, copy_named_inputs
 from kinetic.backends.pytorch.passes.seeding import find_module_generators, seed_generators
 from kinetic.backends.pytorch.pipeline import Pipeline
-from kinetic.backends.pytorch.torch_internals import EXTRA_STATE_NAME, is_spectral_norm
+from kinetic.backends.pytorch.torch_internals import is_spectral_norm
 from kinetic.backends.pytorch.validation.dry_run import DryRun, borrow_module
 from kinetic.interfaces import Batch, Tensors
 
@@ -30,9 +30,6 @@ class BufferPolicy:
     is_sequential: bool  # whether one replica makes all passes of a stage, which then need no rules
     microbatch_count: int
     rules: dict[str, BufferRule]
-    has_sequential_changes: bool = (
-        False  # whether a stage or a head has a buffer that a pass could change without a rule
-    )
 
     def add_rules(self, state: FixedState, functions: Sequence[TrialFunction], values: Tensors) -> None:
         """Measure the rules of the buffers that `functions` change, starting from `values`."""
@@ -59,16 +56,10 @@ class BufferPolicy:
         initializations = tuple((float(get_values(index)[counter_name].item()), name) for index, name in found)
         self.rules[counter_name] = replace(self.rules[counter_name], initializations=initializations)
 
-    def record_sequential_buffers(self, state: FixedState) -> None:
-        """No sample can show that a sole replica's passes never change a buffer, so any of them may."""
-        if self.is_sequential:
-            self.has_sequential_changes |= any(not name.endswith(EXTRA_STATE_NAME) for name in state.read_buffers())
-
     def add_stage_rules(
         self, pipeline: Pipeline, stage: int, state: FixedState, runs: list[tuple[Batch, DryRun]], device: torch.device
     ) -> None:
         """Measure the rules of a stage on the batches of the dry run. A sole replica needs none."""
-        self.record_sequential_buffers(state)
         if self.is_sequential:
             return
         module = pipeline.stages[stage]

@@ -129,6 +129,11 @@ class ReplicaBuffers:
             # Not in place, because `initial` shares the memory of the factory's parameters.
             self._state.frozen[name].data = torch.tensor(self._values[name], device=self._device)
 
+    @property
+    def leader_id(self) -> bytes:
+        """Identifies the optimizer that published the selected values. It is empty without custom buffers."""
+        return self._version_leader_id
+
     def copy_values(self) -> Tensors:
         """Return the selected values of the buffers, without a reference to their weight version."""
         return {name: self._values[name].copy() for name in self._buffers}

@@ -182,7 +182,7 @@ class LeaderBuffers:
         self._changed_list_name = f"optimizer/{'predictor_' * is_head}changed_tensors"
         self._last_microbatch = int((saved or {}).get(self._microbatch_name, -1))  # the highest id of a change
         # A replica continues from its own passes until it gets the weights of another leader.
-        self._leader_id = secrets.token_bytes(8) if state.has_custom_buffers else b""
+        self.leader_id = secrets.token_bytes(8) if state.has_custom_buffers else b""
         self._changed: Tensors = {}
         if saved is None:
             return
@@ -196,6 +196,11 @@ class LeaderBuffers:
             if name in changed_names or values.tobytes() != initial.tobytes():
                 self._changed[name] = values.copy()
 
+    @property
+    def has_changes(self) -> bool:
+        """Whether a pass has ever changed a buffer other than those of BatchNorm."""
+        return self._last_microbatch >= 0
+
     def dump_state(self) -> Tensors:
         state = {self._prefix + name: values for name, values in self.get_values().items()}
         if self._changed:
@@ -208,7 +213,7 @@ class LeaderBuffers:
     def encode_values(self) -> bytes:
         changed = {name: values.tobytes() for name, values in self._changed.items()}
         return msgspec.msgpack.encode(
-            (self._state.fingerprints.tobytes(), changed, self._leader_id, self._last_microbatch)
+            (self._state.fingerprints.tobytes(), changed, self.leader_id, self._last_microbatch)
         )
 
     def apply_update(self, sums: BufferSums, changes: Mapping[str, BufferChange]) -> None:

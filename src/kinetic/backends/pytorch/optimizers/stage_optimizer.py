@@ -18,9 +18,9 @@ from kinetic.backends.pytorch.optimizers.state_layout import (
 )
 from kinetic.backends.pytorch.optimizers.updater import TorchUpdater
 from kinetic.backends.pytorch.passes.memory import convert_memory_errors
-from kinetic.backends.pytorch.passes.side_sums import SideSums
+from kinetic.backends.pytorch.passes.side_sums import SideSums, get_writer_id, read_pass_origin
 from kinetic.errors import DataError
-from kinetic.interfaces import Arrival, LeadLimit, Tensors
+from kinetic.interfaces import Arrival, LeadLimit, Tensors, UpdateOrigin
 from kinetic.learning.optimizer import FlatOptimizer, StageParameters, UpdaterFactory
 from kinetic.learning.schedule import scale_progress
 from kinetic.learning.settings import PredictorSettings, TrainingSettings
@@ -47,6 +47,7 @@ class PytorchOptimizer(FlatOptimizer):
         progress_scale: float,
         loss_scale_range: tuple[float, float],
         has_summed_loss: bool,
+        is_sequential: bool,
     ) -> None:
         self._aliases, self._layouts = definition.aliases, encode_layouts(definition.layout, definition.head_layout)
         trained_state = state and _match_state(state, definition, has_updater=create_updater is not None)
@@ -55,6 +56,7 @@ class PytorchOptimizer(FlatOptimizer):
             LeaderBuffers(definition.fixed_state, trained_state, is_head=False, trained_names=trained_names),
             LeaderBuffers(definition.head_state, trained_state, is_head=True),
         ]
+        self._has_changed_buffers = is_sequential and any(buffers.has_changes for buffers in self._buffers)
         self._frozen_step_count = 0 if starts_without_graph else None  # None if the stage may need gradients
         self._initial_norm = initial_norm  # of the dry run; it stands for `unclipped_norm` until the first gradient
         self._side_sums, self._skipped = SideSums(), SkippedClips()
@@ -96,6 +98,15 @@ class PytorchOptimizer(FlatOptimizer):
     def add_update(self, sums: bytes) -> None:
         super().add_update(sums)
         self._side_sums.add_encoded(view_sums(sums).trailer)
+
+    def read_origin(self, sums: bytes) -> UpdateOrigin | None:
+        if (origin := read_pass_origin(view_sums(sums).trailer)) is None:
+            return None
+        is_local = origin.writer_id == get_writer_id(b"".join(buffers.leader_id for buffers in self._buffers))
+        return UpdateOrigin(is_local, range(origin.first_change, origin.first_change + origin.change_count))
+
+    def has_changed_buffers(self) -> bool:
+        return self._has_changed_buffers
 
     @convert_memory_errors()
     def apply_update(self, step: int, progress: float) -> None:

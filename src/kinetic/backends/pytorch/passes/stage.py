@@ -50,7 +50,7 @@ from kinetic.backends.pytorch.passes.seeding import (
     lock_generators,
     seed_generators,
 )
-from kinetic.backends.pytorch.passes.side_sums import SideSums
+from kinetic.backends.pytorch.passes.side_sums import PassOrigin, SideSums, get_writer_id
 from kinetic.backends.pytorch.torch_internals import allow_retained_graphs, get_write_count
 from kinetic.backends.pytorch.validation.parameter_writes import ParameterWriteChecker
 from kinetic.backends.pytorch.validation.probe import PeriodicProbe, ProbeInputs
@@ -144,6 +144,8 @@ class PytorchStage:
         )
         self._head_buffers = ReplicaBuffers(definition.head_state, self._device, buffer_policy)
         self._has_custom_buffers = definition.fixed_state.has_custom_buffers or definition.head_state.has_custom_buffers
+        self._has_origin = self._has_custom_buffers and buffer_policy.is_sequential
+        self._writer_id, self._change_count = b"", 0  # see `PassOrigin`
         self._applied: AppliedIds | None = None  # of the active weights
         self._square_norm = 0.0  # likewise
         self._mask: GradientMask[int] | None = None  # likewise
@@ -350,8 +352,16 @@ class PytorchStage:
         if self._is_masked(ids):  # The saved stages have counted its forward pass.
             self._side_sums.has_replays = True
             return
-        self._side_sums.add_effect(effect)
+        self._add_effect(effect)
         self._side_sums.ids += ids if self._has_custom_buffers else ()
+
+    def _add_effect(self, effect: BufferEffect) -> None:
+        self._side_sums.add_effect(effect)
+        if self._has_origin:
+            writer_id = get_writer_id(self._buffers.leader_id + self._head_buffers.leader_id)
+            first_change, change_count = self._change_count * (writer_id == self._writer_id), int(bool(effect.changes))
+            self._side_sums.add_origin(PassOrigin(writer_id, first_change, change_count))
+            self._writer_id, self._change_count = writer_id, first_change + change_count
 
     def _is_masked(self, ids: range) -> bool:
         return self._mask is not None and ids.start < self._mask.stop_id
@@ -420,7 +430,7 @@ class PytorchStage:
                 arrays, head_arrays, targets.label_count, loss, saved_context.ids.start
             )
             self._head_buffers.keep_effect(effect)
-            self._side_sums.add_effect(effect)
+            self._add_effect(effect)
 
     def _backpropagate(
         self,

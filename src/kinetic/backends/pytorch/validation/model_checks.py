@@ -109,7 +109,7 @@ class ModelValidator:
                 return
             policy = builder.create_buffer_policy({})
             with limit_threads(self._thread_count):
-                head_sizes = self._check_heads(pipeline, prepared_runs, policy)
+                head_sizes = self._check_heads(pipeline, prepared_runs)
                 if training.global_clip_norm:
                     loss = Loss(pipeline, builder.chain)
                     norms = measure_gradient_norms(pipeline, loss, batches[range(1)], prepared_runs[0], devices)
@@ -257,13 +257,11 @@ class ModelValidator:
             )
         return runs
 
-    def _check_heads(self, pipeline: Pipeline, runs: list[DryRun], policy: BufferPolicy) -> list[int]:
+    def _check_heads(self, pipeline: Pipeline, runs: list[DryRun]) -> list[int]:
         """Run each head once and record the signatures. Return the heads' parameter counts."""
         builder, names, signatures, head_sizes = self._builder, self._builder.name_tensors(pipeline), [], []
         for stage, module in enumerate(pipeline.stages):
             head = self._check_head(pipeline, stage, runs)
-            if head:
-                policy.record_sequential_buffers(head.fixed_state)
             head_sizes.append(head.layout.size if head else 0)
             previous_names = [name for item in builder.signatures[stage : stage + 1] for name in item.optimizers]
             signatures.append(replace(create_signature(module, names[stage], head), optimizers=previous_names))
@@ -284,7 +282,6 @@ class ModelValidator:
                 state = FixedState(pipeline.stages[stage], names)
                 policy.add_stage_rules(pipeline, stage, state, runs, self._devices[stage])
         self._builder.update_chain(buffer_rules=policy.rules)
-        self._builder.profile = replace(self._builder.profile, needs_sole_replica=policy.has_sequential_changes)
 
     def _check_optimizers(self, pipeline: Pipeline, head_sizes: list[int]) -> bool:
         """Create each stage's optimizers, and complete the profile. Return whether one has a step hook."""
