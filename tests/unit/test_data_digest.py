@@ -14,7 +14,9 @@ import pytest
 
 from kinetic.config import load_config
 from kinetic.data import Corpus
+from kinetic.data.digest import BlockDigest, digest_batches
 from kinetic.errors import ConfigError, KineticError
+from kinetic.interfaces import Batch
 from kinetic.job import digest_pool
 from kinetic.job.access import read_control
 from kinetic.job.record import decode_job, open_job_dataset, read_job, verify_worker_data
@@ -274,3 +276,16 @@ def test_an_earlier_corpus_does_not_replace_missing_data(create_config, tmp_path
     shutil.rmtree(tmp_path / "train")
     with pytest.raises(KineticError, match="FileNotFoundError"):
         open_job_dataset(create_config()).read_microbatches(range(earlier.epoch_microbatches))
+
+
+@pytest.mark.parametrize("row_count", [1000, 100_000])
+def test_digest_detects_an_edit_of_one_large_whole_target(row_count):
+    def digest_targets(targets):
+        return digest_batches([lambda: Batch(np.ones((row_count, 4), np.float32), targets.astype(np.float32))], 0)
+
+    years = np.random.default_rng(0).integers(1980, 2010, (row_count, 1))
+    digest, edited = digest_targets(years), digest_targets(years + (np.arange(row_count) == 777)[:, None])
+    assert not digest.is_close(edited)
+    assert digest.is_close(digest_targets(years * (1 + 1e-6)))  # as another processor might compute them
+    earlier = msgspec.json.decode(msgspec.json.encode([digest.checksum, digest.projections]), type=BlockDigest)
+    assert earlier.is_close(digest)  # a record of release 0.4.0

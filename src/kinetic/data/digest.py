@@ -27,6 +27,9 @@ _BLOCK_COUNT_MAX = 128
 _CHUNK_BYTES_MAX = 1 << 24
 _PROJECTION_COUNT = 3
 _TOLERANCE = 1e-4  # relative to a block's norm: feature extraction rounds differently on different processors
+# Labels of at most this many values an example are annotations, unlike a waveform or a spectrogram.
+_TARGET_COUNT_MAX = 64
+_WHOLE_NUMBER_MAX = 1 << 22  # above it, a rounding error can give another whole float32
 
 T = TypeVar("T")
 
@@ -34,8 +37,11 @@ T = TypeVar("T")
 class BlockDigest(Struct, frozen=True, array_like=True):
     checksum: int  # of everything but the floats that a factory computes
     projections: dict[str, tuple[float, list[float]]] = {}  # by array: the norm, and sums with random weights
+    target_checksum: int | None = None  # of float targets that are all whole numbers, which rounding does not change
 
     def is_close(self, other: "BlockDigest") -> bool:
+        if len({self.target_checksum, other.target_checksum} - {None}) > 1:
+            return False
         return self.checksum == other.checksum and all(
             np.allclose(sums, other.projections[name][1], rtol=0, atol=_TOLERANCE * norm)
             for name, (norm, sums) in self.projections.items()
@@ -156,11 +162,13 @@ def _digest_block(
 
 def digest_batches(readers: Iterable[Callable[[], Batch]], seed: int) -> BlockDigest | None:
     checksum, totals, generator = 0, dict[str, np.ndarray](), np.random.PCG64(seed)
+    target_checksum: int | None = 0
     for read_batch in readers:
         try:
             batch = read_batch()
         except (DataError, NonFiniteError):  # the worker that trains on it reports it
             return None
+        target_checksum = _add_whole_targets(batch.labels, target_checksum)
         arrays = {name: getattr(batch, name) for name in ("features", "labels", "lengths", "label_lengths")}
         for name, array in [*arrays.items(), *sorted(batch.extras.items())]:
             if array is None:
@@ -175,7 +183,14 @@ def digest_batches(readers: Iterable[Callable[[], Batch]], seed: int) -> BlockDi
     rounded = {
         name: [float(f"{value:.7g}") for value in (total[0] ** 0.5, *total[1:])] for name, total in totals.items()
     }
-    return BlockDigest(checksum, {name: (norm, sums) for name, (norm, *sums) in rounded.items()})
+    return BlockDigest(checksum, {name: (norm, sums) for name, (norm, *sums) in rounded.items()}, target_checksum)
+
+
+def _add_whole_targets(labels: np.ndarray, checksum: int | None) -> int | None:
+    if checksum is None or labels.dtype.kind != "f" or labels.size > _TARGET_COUNT_MAX * len(labels):
+        return None
+    is_whole = ((labels == np.rint(labels)) & (np.abs(labels) <= _WHOLE_NUMBER_MAX)).all()
+    return zlib.crc32(labels.astype("<i8").tobytes(), checksum) if is_whole else None
 
 
 def _project_values(values: np.ndarray, generator: np.random.BitGenerator) -> np.ndarray:
