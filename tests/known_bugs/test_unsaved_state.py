@@ -43,24 +43,24 @@ def test_unsaved_counter_with_a_late_threshold_survives_a_restart():
         check_promise(np.allclose(actual, model[0].weight.detach(), atol=1e-4), "the weights differ from PyTorch's")
 
 
-@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 345: a restarted worker adopts an edited scheduler")
-def test_restarted_worker_keeps_or_refuses_an_edited_scheduler():
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 345: a restarted worker adopts an edited hook")
+def test_restarted_worker_keeps_or_refuses_an_edited_hook():
     def build_pipeline():
-        create_scheduler = partial(torch.optim.lr_scheduler.MultiStepLR, milestones=[20], gamma=settings["gamma"])
-        return Pipeline(
-            [nn.Linear(FEATURE_COUNT, CLASS_COUNT)],
-            create_optimizer=models.create_sgd,
-            create_scheduler=lambda optimizer, *_: create_scheduler(optimizer),
-        )
+        def create_optimizer(parameters, learning_rate, limit=settings["limit"]):
+            optimizer = models.create_sgd(parameters, learning_rate)
+            optimizer.register_step_pre_hook(lambda *_: nn.utils.clip_grad_value_(parameters.values(), limit))
+            return optimizer
 
-    settings = {"gamma": 0.1}
+        return Pipeline([nn.Linear(FEATURE_COUNT, CLASS_COUNT)], create_optimizer=create_optimizer)
+
+    settings = {"limit": 0.01}
     reference, chain = (Chain(build_pipeline, rule="backprop", step_count=100) for _ in range(2))
     expected = reference.train_steps(range(30)).get_parameters()["0.weight"]
     (state,) = chain.train_steps(range(10)).dump_states()
-    settings["gamma"] = 0.9
+    settings["limit"] = 0.9
     with suppress(ConfigError):
         model = reopen_model(chain.model, chain.model.profile, is_validated=True)
         chain.stages, chain.leaders = [model.create_stage(0)], [model.create_optimizer(0, state)]
         chain.publish_weights()
         actual = chain.train_steps(range(10, 30)).get_parameters()["0.weight"]
-        check_promise(np.allclose(actual, expected, atol=1e-5), "the steps after the milestone used the edited gamma")
+        check_promise(np.allclose(actual, expected, atol=1e-5), "the steps after the restart used the edited limit")

@@ -130,9 +130,12 @@ class PytorchModel:
         if definition is None:  # an optimizer only copies the module's values
             definition = self._create_definition(self._unused, stage) if self._unused else self._rebuild_stage(stage)
         if chain.optimizer_settings and (expected := chain.optimizer_settings[stage]) is not None:
-            actual = self._builder.describe_optimizers(self._optimizer_options, definition.trainable)
+            actual, schedule = self._builder.describe_optimizers(self._optimizer_options, definition.trainable)
             if actual != expected:
                 raise ModelChangedError(describe_changed_stage(stage, f"has other optimizer settings ({actual})"))
+            recorded = chain.schedules[stage] if chain.schedules else None
+            if recorded and schedule and recorded[0] == schedule[0] and recorded != schedule:
+                raise ModelChangedError(describe_changed_stage(stage, "has another learning-rate schedule"))
         return PytorchOptimizer(
             *(definition, self._training, self._predictor, state),
             self._builder.get_updater_factory(self._optimizer_options, definition.trainable),

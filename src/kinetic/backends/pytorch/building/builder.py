@@ -156,15 +156,17 @@ class PipelineBuilder:
             microbatch_count=count_scheduled_microbatches(self.dataset),
         )
 
-    def describe_optimizers(self, options: OptimizerOptions | None, parameters: Mapping[str, nn.Parameter]) -> str:
-        """Return the floats in the parameter groups of new optimizers, which may come from a file."""
+    def describe_optimizers(
+        self, options: OptimizerOptions | None, parameters: Mapping[str, nn.Parameter]
+    ) -> tuple[str, tuple[int, int] | None]:
+        """Return the floats in the parameter groups of new optimizers, and their schedule. A file may set both."""
         if not (create_updater := self.get_updater_factory(options, parameters)):
-            return ""
+            return "", None
         size = create_layout(parameters).size
-        optimizers = create_updater(np.zeros(size, np.float32), np.zeros(size, np.float32)).optimizers
-        items = (item for optimizer in optimizers for group in optimizer.param_groups for item in group.items())
+        updater = create_updater(np.zeros(size, np.float32), np.zeros(size, np.float32))
+        items = (item for optimizer in updater.optimizers for group in optimizer.param_groups for item in group.items())
         texts = {f"{key}={value:.6g}" for key, values in items for value in tree_leaves(values) if type(value) is float}
-        return ", ".join(sorted(texts)[:_SETTING_COUNT_MAX])
+        return ", ".join(sorted(texts)[:_SETTING_COUNT_MAX]), updater.describe_schedule()
 
 
 def _call_head_factory(create_head: HeadFactory, stage: int, model: nn.Module) -> nn.Module:

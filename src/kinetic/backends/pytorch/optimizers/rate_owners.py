@@ -22,19 +22,19 @@ class ScheduledOptimizer:
     """Kinetic advances the schedulers, and multiplies `lr` by a step's factors for the duration of that step."""
 
     def __init__(self, optimizer: torch.optim.Optimizer, schedulers: Sequence[LRScheduler]) -> None:
-        self.optimizer, self._schedulers, self._scheduler_step = optimizer, schedulers, 0
+        self.optimizer, self.schedulers, self._scheduler_step = optimizer, schedulers, 0
         self.rate_source: RateSource = "scheduler" if schedulers else "training"
 
     def advance_schedulers(self, step: int) -> None:
         # A scheduler warns if it steps before its optimizer, as it does on a resume and while the stage is held.
         vars(self.optimizer)[STEP_FLAG_NAME] = True
-        while self._schedulers and self._scheduler_step < step:
+        while self.schedulers and self._scheduler_step < step:
             self._scheduler_step += 1
-            for scheduler in self._schedulers:
+            for scheduler in self.schedulers:
                 scheduler.step()
 
     def step_optimizer(self, rate: StepRate) -> None:
-        factor = rate.rule_factor * (1.0 if self._schedulers else rate.schedule_factor)
+        factor = rate.rule_factor * (1.0 if self.schedulers else rate.schedule_factor)
         groups, epochs = list(self.optimizer.param_groups), self._list_scheduler_epochs()
         scheduled = [group.get("lr") for group in groups]  # None if the optimizer computes its rate, as Adafactor can
         scaled = [None if item is None else item * factor for item in scheduled]
@@ -57,7 +57,7 @@ class ScheduledOptimizer:
         assign_rates(groups, scheduled)
 
     def _list_scheduler_epochs(self) -> list[int | None]:
-        return [getattr(scheduler, "last_epoch", None) for scheduler in self._schedulers]
+        return [getattr(scheduler, "last_epoch", None) for scheduler in self.schedulers]
 
 
 class RateOwningOptimizer:

@@ -1,7 +1,9 @@
 """Finds the user's learning-rate schedulers."""
 
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+import zlib
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
+from numbers import Real
 from typing import Any
 
 import torch
@@ -10,6 +12,8 @@ from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 from kinetic.backends.pytorch.torch_internals import tree_leaves
 from kinetic.data.factory.seeding import iterate_objects
 from kinetic.errors import ConfigError
+
+_SAMPLED_STEP_COUNT = 64
 
 
 def select_schedulers(
@@ -35,6 +39,27 @@ def discard_unreturned_schedulers(captured: list[LRScheduler], start: int, resul
 def _list_members(scheduler: LRScheduler) -> list[Any]:
     """Return the objects in the attributes of `scheduler`, and the owners of the methods there."""
     return [getattr(item, "__self__", item) for item in tree_leaves(vars(scheduler))]
+
+
+def compute_schedule_checksum(schedulers: Sequence[LRScheduler], step_count: int) -> int:
+    """Cover the numbers in the attributes of new schedulers, and their `lr_lambdas` at evenly spaced steps."""
+    steps, seen_ids = range(0, step_count, max(1, step_count // _SAMPLED_STEP_COUNT)), set[int]()
+
+    def describe_value(value: Any) -> str:
+        if isinstance(value, Real):
+            return f"{float(value):.6g}"
+        if isinstance(value, LRScheduler) and id(value) not in seen_ids:
+            seen_ids.add(id(value))
+            items = dict(vars(value))
+            with suppress(Exception):  # A real step reports it, if it recurs there.
+                items["lr_lambdas"] = [[function(step) for step in steps] for function in set(items["lr_lambdas"])]
+                items["lr_lambdas"].sort()
+            return describe_value(items)
+        if isinstance(value, Mapping):
+            return " ".join(sorted(f"{describe_value(key)}={describe_value(item)}" for key, item in value.items()))
+        return " ".join(map(describe_value, value)) if isinstance(value, list | tuple) else ""
+
+    return zlib.crc32(describe_value(list(schedulers)).encode())
 
 
 def require_scheduler(scheduler: object) -> LRScheduler:

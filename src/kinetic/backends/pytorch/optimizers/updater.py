@@ -17,6 +17,7 @@ from kinetic.backends.pytorch.optimizers.factory import (
     has_user_code,
 )
 from kinetic.backends.pytorch.optimizers.registered_state import SharedObjects, dump_objects, load_objects
+from kinetic.backends.pytorch.optimizers.schedulers import compute_schedule_checksum
 from kinetic.backends.pytorch.optimizers.state import OptimizerState, count_saved_optimizers
 from kinetic.backends.pytorch.passes.seeding import CPU, derive_seed, seed_generators
 from kinetic.backends.pytorch.torch_internals import get_step_pre_hooks, list_step_hooks
@@ -88,6 +89,11 @@ class TorchUpdater:
         with self._shared.acquire_objects():
             for owner in self._owners:
                 owner.advance_schedulers(step)
+
+    def describe_schedule(self) -> tuple[int, int]:
+        """Return the job's steps, and a checksum of the schedulers that Kinetic advances. Discard this updater."""
+        schedulers = [item for owner in self._owners for item in getattr(owner, "schedulers", ())]
+        return self._step_count, compute_schedule_checksum(schedulers, self._step_count)
 
     def get_learning_rate(self, schedule_factor: float) -> float | None:
         """Return that of the first parameter group, or None if its optimizer has no `lr`."""

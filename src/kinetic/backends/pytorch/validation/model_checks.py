@@ -79,7 +79,7 @@ class ModelValidator:
         self._dataset, self._training = builder.dataset, builder.training
         self._first_layers = WeakSet[nn.Module]()
         self._state_checker: StateChecker | None = None
-        self._optimizer_settings: list[str] = []
+        self._optimizer_settings: list[tuple[str, tuple[int, int] | None]] = []
         self._thread_count = 1  # The data is always read with one, as in a worker.
 
     def run_checks(self, result: Pipeline, *, is_trained: bool) -> None:
@@ -194,12 +194,13 @@ class ModelValidator:
                     is_cached=is_cached,
                 )
                 builder.update_chain(factory_probes=encode_probes(records))
-            pairs = zip(self._optimizer_settings, self._describe_optimizers(pipeline), strict=True)
-            builder.update_chain(optimizer_settings=[first if first == second else None for first, second in pairs])
+            pairs = list(zip(self._optimizer_settings, self._describe_optimizers(pipeline), strict=True))
+            settings, schedules = ([old[i] if old[i] == new[i] else None for old, new in pairs] for i in (0, 1))
+            builder.update_chain(optimizer_settings=settings, schedules=schedules)
         torch.cuda.empty_cache()  # the workers need the memory of the dry run
         return pipeline
 
-    def _describe_optimizers(self, pipeline: Pipeline) -> list[str]:
+    def _describe_optimizers(self, pipeline: Pipeline) -> list[tuple[str, tuple[int, int] | None]]:
         options, pairs = (
             read_optimizer_options(pipeline),
             zip(pipeline.stages, self._builder.name_tensors(pipeline), strict=True),

@@ -75,6 +75,7 @@ class ChainProfile(Struct, frozen=True, kw_only=True):
     no_grad_stages: list[int] = []  # whose outputs have no autograd graph in the dry run
     has_cached_modules: bool = False  # whether two calls of the factory return the same tensors
     optimizer_settings: list[str | None] = []  # of each stage; see `PipelineBuilder.describe_optimizers`
+    schedules: list[tuple[int, int] | None] = []  # likewise; see `TorchUpdater.describe_schedule`
     probes: bytes = b""  # the encoded `ProbeRecord` of each stage
     factory_probes: bytes = b""  # those with drawn buffers and frozen parameters, for a build that lacks the job's
     model_files: dict[str, str] = {}  # the texts that a checkpoint has beside its tensors, by name

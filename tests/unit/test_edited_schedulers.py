@@ -1,0 +1,38 @@
+"""A restarted worker refuses a scheduler whose later rates differ from the job's (bug 345)."""
+
+import pytest
+from torch import nn
+from torch.optim import lr_scheduler
+
+from kinetic.backends.probe_record import ModelChangedError
+from kinetic.pytorch import Pipeline
+from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, create_model
+from tests.unit.test_pytorch_recipes import reopen_model
+
+SCHEDULERS = {
+    "factor": lambda optimizer, value: lr_scheduler.MultiStepLR(optimizer, [20], value / 10),
+    "milestone": lambda optimizer, value: lr_scheduler.MultiStepLR(optimizer, [20 + value]),
+    "function": lambda optimizer, value: lr_scheduler.LambdaLR(optimizer, lambda step: 1 / (1 + value * step)),
+    "nested": lambda optimizer, value: lr_scheduler.SequentialLR(
+        optimizer, [lr_scheduler.LinearLR(optimizer), lr_scheduler.CosineAnnealingLR(optimizer, 100 * value)], [5]
+    ),
+    "phases": lambda optimizer, value: lr_scheduler.OneCycleLR(optimizer, 0.1, 1000, pct_start=value / 10),
+}
+
+
+@pytest.mark.parametrize("name", SCHEDULERS)
+def test_restarted_worker_refuses_an_edited_scheduler(name):
+    def build_pipeline():
+        return Pipeline(
+            [nn.Linear(FEATURE_COUNT, CLASS_COUNT)],
+            create_scheduler=lambda optimizer, _: SCHEDULERS[name](optimizer, settings["value"]),
+        )
+
+    settings = {"value": 1}
+    model = create_model(build_pipeline)
+    reopen_model(model, model.profile, is_validated=True).create_optimizer(0, None)
+    settings["value"] = 2
+    with pytest.raises(ModelChangedError, match="has another learning-rate schedule"):
+        reopen_model(model, model.profile, is_validated=True).create_optimizer(0, None)
+    resumed = reopen_model(model, model.profile, is_validated=False)
+    reopen_model(model, resumed.profile, is_validated=True).create_optimizer(0, None)
