@@ -77,7 +77,8 @@ Three healthy jobs failed, because the detector or the verdict compared losses o
 A median that is not far above the lowest moving average counts only if that average has risen too, since the common class may lose more while the mean falls.
 Raising the reference to that average instead hid a divergence ([1044](bugs/1044-outliers-hide-divergence.md)).
 The constants were checked on generated traces and the cases, and not tuned on the real traces above.
-The rate is that of the last stage's first parameter group, so a user's scheduler is not seen if that stage has no trained parameter.
+The rate is that of the last stage's first parameter group. If that stage has no trained parameter, it is the rate of the latest stage with a user's optimizer, which travels with each batch.
+Building the user's optimizer on stand-in parameters was rejected, because it would miss a rate that a hook assigns.
 
 ## The held-out check
 

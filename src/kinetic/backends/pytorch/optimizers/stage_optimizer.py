@@ -59,6 +59,7 @@ class PytorchOptimizer(FlatOptimizer):
         self._has_changed_buffers = is_sequential and any(buffers.has_changes for buffers in self._buffers)
         self._frozen_step_count = 0 if starts_without_graph else None  # None if the stage may need gradients
         self._initial_norm = initial_norm  # of the dry run; it stands for `unclipped_norm` until the first gradient
+        self._upstream_rate: float | None = None  # see `SideSums.learning_rate`
         self._side_sums, self._skipped = SideSums(), SkippedClips()
         if state is not None and SKIPPED_CLIPS_NAME in state:
             self._skipped = msgspec.msgpack.decode(state[SKIPPED_CLIPS_NAME].tobytes(), type=SkippedClips)
@@ -116,6 +117,7 @@ class PytorchOptimizer(FlatOptimizer):
                 self._delay_schedule(step, scale_progress(progress, self._stage.progress_scale))[1]
             )
         changes = side_sums.merge_changes()
+        self._upstream_rate = side_sums.learning_rate or self._upstream_rate or side_sums.learning_rate
         self._count_frozen_step(has_buffer_changes=bool(changes))
         if side_sums.has_replays and self._open.statistics.row_count:  # A hook may rely on the job's number of steps.
             self._waiting.add_vector(self._gradient, self._open.flags.tolist(), self._open.take_statistics().row_count)
@@ -135,7 +137,10 @@ class PytorchOptimizer(FlatOptimizer):
     def dump_weights(self, trailer: bytes = b"") -> bytes:
         values = [buffers.encode_values() for buffers in self._buffers]
         square_norm = (self._averages.unclipped_norm or self._initial_norm) ** 2
-        fields = [*values, self._applied, square_norm, self._index_mask, self.encode_exact_values()]
+        rate = None
+        if isinstance(self._updater, TorchUpdater):  # A new leader's schedulers are replayed at its first step.
+            rate = 0.0 if self._schedule_factor is None else self._updater.get_learning_rate(self._schedule_factor)
+        fields = [*values, self._applied, square_norm, rate, self._index_mask, self.encode_exact_values()]
         return super().dump_weights(msgspec.msgpack.encode(fields))
 
     def dump_state(self) -> Tensors:
@@ -165,7 +170,7 @@ class PytorchOptimizer(FlatOptimizer):
     def _get_learning_rate(self, schedule_factor: float) -> float | None:
         if isinstance(self._updater, TorchUpdater):
             return self._updater.get_learning_rate(schedule_factor)
-        return super()._get_learning_rate(schedule_factor)
+        return super()._get_learning_rate(schedule_factor) if self._upstream_rate is None else self._upstream_rate
 
     def _is_frozen(self) -> bool:
         """A stage under `no_grad` has nothing to learn from a true gradient."""

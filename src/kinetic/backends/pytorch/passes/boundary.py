@@ -34,6 +34,7 @@ class Targets:
     extras: Mapping[str, Tensor] = field(default_factory=dict)
     label_count: float = math.nan  # the denominator of the batch's loss, which `Loss.prepare_targets` sets
     square_norm: float = 0.0  # the sum of the squares of the usual gradient norms of the stages so far
+    learning_rate: float | None = None  # of the weights of the latest stage so far that has a user's optimizer
     is_time_last: bool = False  # of the features; only the dry run reads it, so it does not travel
     collated_labels: Tensor | None = None  # see `Batch`; only metrics and the dry run read it, so it does not travel
     partial_keys: frozenset[str] = frozenset()  # see `Batch`; only the first stage reads it
@@ -61,6 +62,7 @@ class _Payload(msgspec.Struct, array_like=True):
     extras: dict[str, EncodedTensor]
     label_count: float
     square_norm: float
+    learning_rate: float | None
 
 
 _payload_decoder = msgspec.msgpack.Decoder(_Payload)
@@ -124,7 +126,14 @@ def encode_payload(
         if name in extra_names or ALL_INPUTS in extra_names
     }
     payload = _Payload(
-        FORMAT_VERSION, encoded, encoded_targets, targets.input_time, extras, targets.label_count, targets.square_norm
+        FORMAT_VERSION,
+        encoded,
+        encoded_targets,
+        targets.input_time,
+        extras,
+        targets.label_count,
+        targets.square_norm,
+        targets.learning_rate,
     )
     return msgspec.msgpack.encode(payload)
 
@@ -151,7 +160,14 @@ def decode_payload(data: bytes, device: torch.device) -> tuple[list[Tensor], Tar
         {key: decode_tensor(item) for key, item in payload.extras.items()},
     )
     targets = Targets(
-        labels, lengths, label_lengths, payload.input_time, extras, payload.label_count, payload.square_norm
+        labels,
+        lengths,
+        label_lengths,
+        payload.input_time,
+        extras,
+        payload.label_count,
+        payload.square_norm,
+        payload.learning_rate,
     )
     return [decode_tensor(item, device) for item in payload.tensors], targets
 

@@ -42,10 +42,18 @@ def _get_process_token(pid: int) -> bytes:
 
 _EncodedChange = tuple[str, BufferRule, int, int, str, bytes]  # the values are a dtype and their data
 _decoder = msgspec.msgpack.Decoder(
-    tuple[dict[str, tuple[int, bytes]], list[_EncodedChange], SkippedClips, list[int], bool, PassOrigin | None]
+    tuple[
+        dict[str, tuple[int, bytes]],
+        list[_EncodedChange],
+        SkippedClips,
+        list[int],
+        bool,
+        float | None,
+        PassOrigin | None,
+    ]
 )
 
-_origin_decoder = msgspec.msgpack.Decoder(tuple[Raw, Raw, Raw, Raw, Raw, PassOrigin | None])
+_origin_decoder = msgspec.msgpack.Decoder(tuple[Raw, Raw, Raw, Raw, Raw, Raw, PassOrigin | None])
 
 
 class SideSums:
@@ -55,6 +63,7 @@ class SideSums:
         self.skipped = SkippedClips()
         self.ids: list[int] = []  # of the microbatches, if the stage or its head `has_custom_buffers`
         self.has_replays = False  # whether the last stage has taken a batch that is older than its `GradientMask`
+        self.learning_rate: float | None = None  # of `Targets`, at a last stage without trained parameters
         self.origin: PassOrigin | None = None  # with `ids`, in a job of one replica
 
     def add_origin(self, origin: PassOrigin | None) -> None:
@@ -78,8 +87,9 @@ class SideSums:
 
     def add_encoded(self, data: memoryview) -> None:
         if data:
-            buffers, changes, skipped, ids, has_replays, origin = _decoder.decode(data)
+            buffers, changes, skipped, ids, has_replays, rate, origin = _decoder.decode(data)
             self.add_origin(origin)
+            self.learning_rate = self.learning_rate if rate is None else rate
             self.has_replays |= has_replays
             self.ids += ids
             for name, rule, count, microbatch, dtype, values in changes:
@@ -89,7 +99,14 @@ class SideSums:
             self.skipped.add_clips(skipped)
 
     def encode_sums(self) -> bytes:
-        if not (self.buffers or self._changes or self.skipped.count or self.ids or self.has_replays):
+        if not (
+            self.buffers
+            or self._changes
+            or self.skipped.count
+            or self.ids
+            or self.has_replays
+            or self.learning_rate is not None
+        ):
             return b""
         buffers = {name: (count, values.tobytes()) for name, (count, values) in self.buffers.items()}
         changes = [
@@ -97,7 +114,9 @@ class SideSums:
             for name, items in self._changes.items()
             for item in items
         ]
-        return msgspec.msgpack.encode((buffers, changes, self.skipped, self.ids, self.has_replays, self.origin))
+        return msgspec.msgpack.encode(
+            (buffers, changes, self.skipped, self.ids, self.has_replays, self.learning_rate, self.origin)
+        )
 
 
 def read_pass_origin(trailer: memoryview) -> PassOrigin | None:

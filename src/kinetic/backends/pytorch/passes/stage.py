@@ -63,11 +63,21 @@ from kinetic.learning.settings import TrainingSettings
 # A head that the rule does not need runs in one of this many steps, which trains it and measures its agreement. Each
 # stage samples the step before its sender's, so that a batch's round trip waits for few of these longer passes.
 HEAD_SAMPLE_STEPS = 8
-# The buffers of the stage and of its head, the microbatches that they have counted, the square of the stage's usual
-# gradient norm, the mask of a regrouped stage, and the vectors of both in float32.
-_trailer_decoder = msgspec.msgpack.Decoder(
-    tuple[memoryview, memoryview, AppliedIds | None, float, GradientMask[int] | None, list[memoryview]]
-)
+
+
+class _Trailer(NamedTuple):
+    """Of the weights; see `PytorchOptimizer.dump_weights`."""
+
+    stage_buffers: memoryview
+    head_buffers: memoryview
+    applied: AppliedIds | None  # the microbatches that the buffers have counted
+    square_norm: float  # of the stage's usual gradient
+    learning_rate: float | None  # of the newest step of a user's optimizer
+    mask: GradientMask[int] | None
+    exact_vectors: list[memoryview]  # of the stage and of its head, in float32
+
+
+_trailer_decoder = msgspec.msgpack.Decoder(_Trailer)
 
 
 class ForwardPass(NamedTuple):
@@ -148,6 +158,7 @@ class PytorchStage:
         self._writer_id, self._change_count = b"", 0  # see `PassOrigin`
         self._applied: AppliedIds | None = None  # of the active weights
         self._square_norm = 0.0  # likewise
+        self._learning_rate: float | None = None  # likewise
         self._mask: GradientMask[int] | None = None  # likewise
         self._batch_microbatches = 1  # the job's last batch may have fewer
         self._is_on_host = self._device.type == "cpu"
@@ -294,12 +305,12 @@ class PytorchStage:
             if torch.get_num_threads() < self._thread_count:  # The setting belongs to the calling thread.
                 torch.set_num_threads(self._thread_count)
             self._write_checker.require_unchanged()
-            stage_values, head_values, self._applied, self._square_norm, self._mask, (exact_data, _) = (
-                _trailer_decoder.decode(weights.trailer)
-            )
-            self._buffers.load_values(stage_values)
-            self._head_buffers.load_values(head_values)
-            self._weights.load_items(weights.items[: self._size], exact_data)
+            trailer = _trailer_decoder.decode(weights.trailer)
+            self._applied, self._square_norm, self._mask = trailer.applied, trailer.square_norm, trailer.mask
+            self._learning_rate = trailer.learning_rate
+            self._buffers.load_values(trailer.stage_buffers)
+            self._head_buffers.load_values(trailer.head_buffers)
+            self._weights.load_items(weights.items[: self._size], trailer.exact_vectors[0])
             if self._active_weights is None:
                 self._buffers.run_load_hooks(self._module)
             else:  # The stage has stepped, so a later leader will almost always start from a saved version.
@@ -322,7 +333,8 @@ class PytorchStage:
             assert batch is not None
             tensors, targets = convert_first_inputs(self._module, batch, self._device, pass_lengths=self._pass_lengths)
             targets = self._loss.prepare_targets(targets, self._device)
-        targets = replace(targets, square_norm=targets.square_norm + self._square_norm)
+        rate = targets.learning_rate if self._learning_rate is None else self._learning_rate
+        targets = replace(targets, square_norm=targets.square_norm + self._square_norm, learning_rate=rate)
         named_inputs = copy_named_inputs(self._input_names, targets, self._device)
         allow_retained_graphs()
         seed = derive_seed(self._seed, self._index, ids.start)
@@ -393,6 +405,7 @@ class PytorchStage:
         )
         if accumulate:
             arrays = self._mask_gradients(ids, arrays)
+            self._side_sums.learning_rate = None if self._size else forward_pass.targets.learning_rate
             self._sums.add_update(arrays, row_count, loss, square_norm and self._square_norm / square_norm)
             if self._loss.profile.uses_ctc and not self._is_masked(ids):
                 self._record_skipped_clips(ids, forward_pass)
@@ -409,7 +422,9 @@ class PytorchStage:
         """One backward pass yields both the update sum and the interim gradient."""
         weights, targets = saved_context.weights, forward_pass.targets
         if weights is not self._head_weights:
-            head.parameters.load_items(weights.items[self._size :], _trailer_decoder.decode(weights.trailer)[-1][1])
+            head.parameters.load_items(
+                weights.items[self._size :], _trailer_decoder.decode(weights.trailer).exact_vectors[1]
+            )
             self._head_weights = weights
         predict_gradients = partial(head.predict_gradients, forward_pass.outputs, targets, forward_pass.seed)
         (loss, synthetic, head_gradients), effect = self._head_buffers.run_pass(
