@@ -9,7 +9,19 @@ from kinetic.pytorch import Pipeline
 from tests.pytorch_support import CLASS_COUNT, FEATURE_COUNT, create_model
 from tests.unit.test_pytorch_recipes import reopen_model
 
+
+class DecayScheduler(lr_scheduler.LRScheduler):
+    def __init__(self, optimizer, value):
+        self.half_life, self.created_at = 10 * value, CLOCK["seconds"]
+        super().__init__(optimizer)
+
+    def get_lr(self):
+        return [rate * 0.5 ** (self.last_epoch / self.half_life) for rate in self.base_lrs]
+
+
+CLOCK = {"seconds": 0.0}
 SCHEDULERS = {
+    "subclass": DecayScheduler,
     "factor": lambda optimizer, value: lr_scheduler.MultiStepLR(optimizer, [20], value / 10),
     "milestone": lambda optimizer, value: lr_scheduler.MultiStepLR(optimizer, [20 + value]),
     "function": lambda optimizer, value: lr_scheduler.LambdaLR(optimizer, lambda step: 1 / (1 + value * step)),
@@ -30,6 +42,7 @@ def test_restarted_worker_refuses_an_edited_scheduler(name):
 
     settings = {"value": 1}
     model = create_model(build_pipeline)
+    CLOCK["seconds"] += 3600
     reopen_model(model, model.profile, is_validated=True).create_optimizer(0, None)
     settings["value"] = 2
     with pytest.raises(ModelChangedError, match="has another learning-rate schedule"):

@@ -42,7 +42,11 @@ def _list_members(scheduler: LRScheduler) -> list[Any]:
 
 
 def compute_schedule_checksum(schedulers: Sequence[LRScheduler], step_count: int) -> int:
-    """Cover the numbers in the attributes of new schedulers, and their `lr_lambdas` at evenly spaced steps."""
+    """Cover the rates of new schedulers at evenly spaced steps. The schedulers are unusable afterwards.
+
+    PyTorch's own classes compute a rate from the previous one, so their attributes count too. Those of another class
+    may hold a clock.
+    """
     steps, seen_ids = range(0, step_count, max(1, step_count // _SAMPLED_STEP_COUNT)), set[int]()
 
     def describe_value(value: Any) -> str:
@@ -50,16 +54,24 @@ def compute_schedule_checksum(schedulers: Sequence[LRScheduler], step_count: int
             return f"{float(value):.6g}"
         if isinstance(value, LRScheduler) and id(value) not in seen_ids:
             seen_ids.add(id(value))
-            items = dict(vars(value))
-            with suppress(Exception):  # A real step reports it, if it recurs there.
-                items["lr_lambdas"] = [[function(step) for step in steps] for function in set(items["lr_lambdas"])]
-                items["lr_lambdas"].sort()
-            return describe_value(items)
+            attributes = describe_value(vars(value)) if type(value).__module__.startswith("torch.") else ""
+            return attributes + describe_value(_sample_rates(value, steps))
         if isinstance(value, Mapping):
-            return " ".join(sorted(f"{describe_value(key)}={describe_value(item)}" for key, item in value.items()))
-        return " ".join(map(describe_value, value)) if isinstance(value, list | tuple) else ""
+            value = [f"{describe_value(key)}={describe_value(item)}" for key, item in value.items()]
+            return " ".join(sorted(value))
+        # The order of the parameter groups may be that of a set.
+        return " ".join(sorted(map(describe_value, value))) if isinstance(value, list | tuple) else ""
 
     return zlib.crc32(describe_value(list(schedulers)).encode())
+
+
+def _sample_rates(scheduler: LRScheduler, steps: range) -> dict[int, Any]:
+    rates = {}
+    with suppress(Exception):  # A scheduler may define only `step`, or need consecutive steps.
+        for step in steps:
+            vars(scheduler).update(last_epoch=step, _step_count=step + 1, _get_lr_called_within_step=True)
+            rates[step] = scheduler.get_lr()
+    return rates
 
 
 def require_scheduler(scheduler: object) -> LRScheduler:
