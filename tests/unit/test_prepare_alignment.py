@@ -128,20 +128,7 @@ def test_truncated_voc_is_invalid(tmp_path, writer):
         read_header(Clip("row", path))
 
 
-@pytest.mark.parametrize(
-    "extra_bytes",
-    [
-        7,
-        100,
-        pytest.param(
-            0,
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="bug 162: whole packets are a valid shorter stream"
-            ),
-        ),
-    ],
-)
-@pytest.mark.parametrize(
+for_each_stream = pytest.mark.parametrize(
     ("suffix", "codec", "packet_bytes"),
     [
         ("ts", "mp2", 188),
@@ -153,6 +140,10 @@ def test_truncated_voc_is_invalid(tmp_path, writer):
         ("mp3", "libmp3lame", 192),
     ],
 )
+
+
+@for_each_stream
+@pytest.mark.parametrize("extra_bytes", [7, 100])
 def test_truncated_stream_is_invalid(tmp_path, suffix, codec, packet_bytes, extra_bytes):
     write_recording(path := tmp_path / f"a.{suffix}", codec, 48000)
     if suffix == "mp3":
@@ -162,6 +153,21 @@ def test_truncated_stream_is_invalid(tmp_path, suffix, codec, packet_bytes, extr
     assert read_header(Clip("row", path, end=1))
     with pytest.raises(InvalidClipError, match="is truncated"):
         read_header(Clip("row", path))
+
+
+@for_each_stream
+def test_stream_that_is_cut_between_packets_gives_the_samples_of_a_plain_decoder(tmp_path, suffix, codec, packet_bytes):
+    """It is a valid shorter stream, unless the manifest gives a later end (bug 162)."""
+    write_recording(path := tmp_path / f"a.{suffix}", codec, 48000)
+    if suffix == "mp3":
+        remove_xing_header(path)
+    path.write_bytes(path.read_bytes()[: 500 * packet_bytes])
+    with av.open(path) as container:
+        frames = [frame.to_ndarray()[0] for frame in container.decode(audio=0)]
+    expected = np.concatenate(frames) / (32768 if frames[0].dtype.kind == "i" else 1)
+    np.testing.assert_allclose(read_samples(Clip("row", path), 48000), expected, atol=1e-3)
+    with pytest.raises(InvalidClipError):
+        read_header(Clip("row", path, end=len(expected) / 48000 + 5))
 
 
 def remove_xing_header(path):
