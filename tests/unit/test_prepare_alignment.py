@@ -167,7 +167,7 @@ def test_stream_that_is_cut_between_packets_gives_the_samples_of_a_plain_decoder
     expected = np.concatenate(frames) / (32768 if frames[0].dtype.kind == "i" else 1)
     np.testing.assert_allclose(read_samples(Clip("row", path), 48000), expected, atol=1e-3)
     with pytest.raises(InvalidClipError):
-        read_header(Clip("row", path, end=len(expected) / 48000 + 5))
+        read_samples(Clip("row", path, end=len(expected) / 48000 + 5), 48000)
 
 
 def remove_xing_header(path):

@@ -110,6 +110,7 @@ class Sync(_Message):
     usual_stall_share: float = 0.0  # the upper quartile of the followers' and standbys' `LagDetector.stall_share`
     candidates: tuple[str, ...] = ()  # the addresses of the likely next leaders; see `stage.candidates`
     revision: int = 0  # the newest of the commit record that the leader knows
+    is_sequential: bool = False  # only the leader's updates count; see `stage.sequence`
 
 
 class Assign(_Message):

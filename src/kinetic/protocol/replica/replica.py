@@ -535,8 +535,11 @@ class Replica:
 
     def _restart_lost_attempts(self, kind: Kind) -> None:
         """A lost interim gradient needs no replay: the true gradient then corrects the synthetic one."""
+        sync = self._sync
+        is_excluded = sync and sync.is_sequential and not sync.routing.get_count(self._context.member.address)
         for attempt in [attempt for attempt in self._attempts if self._has_lost_sum(attempt, kind)]:
-            self._restart_attempt(attempt)
+            # A replica of the first stage would repeat the batch itself, and the leader would refuse it again.
+            (self.inbox.return_attempt if is_excluded else self._restart_attempt)(attempt)
 
     def _restart_attempt(self, attempt: Attempt) -> None:
         self._drop_attempt(attempt)

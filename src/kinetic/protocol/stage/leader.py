@@ -679,6 +679,7 @@ class Leader:
             downstream_standbys=[item.address for item in next_commit_record.standbys] if next_commit_record else [],
             is_downstream_reachable=any(not report.downstream_silence_seconds for report in reports),
             is_downstream_stalled=self._poller.is_downstream_stalled,
+            is_sequential=self._router.is_sequential,
             is_store_silent=self._writer.get_silence_seconds() > self._plan.failure_timeout_seconds,
             revision=self._context.witness.progress.revision,
             parent=self._context.member.address,
