@@ -1,5 +1,7 @@
 """Bug 720: machines that return after an unnoticed rollback of the store keep and report their saved steps."""
 
+import time
+
 import msgspec
 import pytest
 
@@ -52,27 +54,34 @@ def test_late_machines_keep_the_steps_of_a_record_that_was_restored_within_a_sho
 def test_job_continues_from_a_single_commit_that_its_record_has_lost(create_job, cluster_settings):
     """Only the second stage's machines have seen the commit. The first stage's heartbeats confirm the store."""
     settings = {"model.stages": 2, "cluster.replicas": 2, "cluster.durable_copies": 2, "cluster.move_workers": False}
-    job = create_job(cluster_settings | THROTTLED | settings | {"cluster.commit_seconds": 1})
+    job = create_job(cluster_settings | THROTTLED | settings | {"cluster.failure_timeout_seconds": 3})
     wait_for_roster(job, machines := start_machines(job, "abcd"))
-    store, key, values = job.run.store, get_commit_record_key(1), {}
-    workers = [worker for worker in job.run.read_workers().values() if worker.stage == 1]
-    names = [worker.member.host for worker in workers]
+    store, key, workers = job.run.store, get_commit_record_key(1), job.run.read_workers().values()
+    pids = [[worker.pid for worker in workers if worker.stage == stage] for stage in range(2)]
+    names = [worker.member.host for worker in workers if worker.stage == 1]
 
-    def kill_holders_after_an_announcement():
-        """Return the lost commit and the record that has named its parent."""
-        with stop_processes([worker.pid for worker in workers]):
-            value = store.get_records([key])[key].value
-            term, number = (commit := msgspec.msgpack.decode(value, type=CommitRecord).commit).id
-            values[term, number] = value
-            paths = [job.directory / name / f"0/acknowledged/0001-{term}-{number}" for name in names]
-            if (term, number - 1) in values and all(path.exists() for path in paths):
-                kill_machines(machines, names)
-                return commit, values[term, number - 1]
+    def has_announced_child(parent_id):
+        commit = job.run.read_commit_records()[1].commit
+        name = f"0/acknowledged/0001-{commit.id.term}-{commit.id.number}"
+        is_announced = all((job.directory / item / name).exists() for item in names)
+        return is_announced and commit.state.lineage.parent_id == parent_id
+
+    def kill_holders_after_one_commit():
+        """Roll back and return that commit, or return None if the stage has saved none or several."""
+        job.wait_for_progress()
+        with stop_processes(pids[0]):
+            value, deadline = store.get_records([key])[key].value, time.monotonic() + 2
+            parent_id = msgspec.msgpack.decode(value, type=CommitRecord).commit_id
+            wait_until(lambda: has_announced_child(parent_id) or time.monotonic() > deadline)
+            with stop_processes(pids[1]):
+                if has_announced_child(parent_id):
+                    kill_machines(machines, names)
+                    lost_commit = job.run.read_commit_records()[1].commit
+                    wait_until(lambda: store.swap_record(key, store.get_records([key])[key].revision, value))
+                    return lost_commit
         return None
 
-    job.wait_for_progress()
-    lost_commit, old_value = wait_until(kill_holders_after_an_announcement, job.describe_state)
-    wait_until(lambda: store.swap_record(key, store.get_records([key])[key].revision, old_value))
+    lost_commit = wait_until(kill_holders_after_one_commit, job.describe_state)
     start_machines(job, names)
     records = job.wait_for_commit_records(lambda records: records[1].commit.id.term > lost_commit.id.term)
     assert records[1].epoch and records[1].commit.state.step >= lost_commit.state.step
