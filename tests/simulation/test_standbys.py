@@ -227,11 +227,11 @@ def test_standbys_are_in_other_failure_domains_than_their_stage():
 
 def test_three_hosts_take_turns_with_the_steps_of_a_slow_stage_whose_step_is_one_batch():
     cluster = start_chain(8)
-    goodput = measure_goodput(cluster, 3)
+    goodput = measure_goodput(cluster, 10)
     scale_slowdown(cluster, 2, 6)
     run_for(cluster, 3)
     assert [host.node.batch_share > 0 for host in list_active_standbys(cluster)] == [True] * 3
-    assert measure_goodput(cluster, 5) > 0.84 * goodput  # 0.82 with one host
+    assert measure_goodput(cluster, 20) > 0.84 * goodput  # 0.80 with one host
 
 
 def test_each_batch_to_or_from_hosts_that_take_turns_is_acknowledged_at_once():

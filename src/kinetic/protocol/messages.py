@@ -43,6 +43,7 @@ class Route(_Message):
     routing: Routing
     is_lagging: bool  # the receiver's stage is slow, or cannot step
     has_lag_downstream: bool  # the same holds for a later stage
+    is_slow: bool = False  # the receiver itself is, although other replicas or standbys may make up for it
 
 
 class Cancel(_Message):
@@ -125,7 +126,8 @@ class FollowerState(Struct, array_like=True, gc=False):
     held: bytes
     is_retired: bool
     is_silent: bool
-    is_candidate: bool = False
+    is_candidate: bool
+    slow_seconds: float  # since `Follower.slowed_at`
 
 
 class StepperState(Struct, array_like=True, gc=False):

@@ -3,7 +3,8 @@
 A sender gives each batch, oldest first, to the receiver that the next stage's routing table names, as far as credit
 allows. So a backlog stays here, and follows the newest table. Nothing is resent unless its receiver has lost it.
 
-The *window* limits the steps whose batches wait here or in an inbox. It is open while the next stage lags.
+The *window* limits the steps whose batches wait here or in an inbox. It is open while the next stage lags, and wider
+while a receiver is slow, so that the earlier stages train on through a takeover by standbys.
 """
 
 import heapq
@@ -25,6 +26,7 @@ from kinetic.protocol.routing import Routing
 
 _LINK_COUNT = 2  # that stay open without batches, so that a failed receiver has a substitute at once
 _STANDBY_LINK_COUNT, _STANDBY_LINKS_PER_STAGE = 3, 8  # the most that stay open to idle standbys
+_TAKEOVER_STEPS = 12  # that a slow receiver adds to the window; see journal/takeover-at-20-replicas.md
 _RATE_TICK_COUNT, _TRANSIT_STEPS_MAX = 8, 64
 _IDLE_TIMEOUTS = 8  # any other link is closed after this many failure timeouts without a batch
 
@@ -81,6 +83,7 @@ class Outbox:
         self._disconnected_at: float | None = context.host.now
         self._is_window_open = self.has_lag_downstream = True
         self._window_steps = self._plan.window_steps  # plus the steps on their way to another zone and back
+        self._takeover_steps = 0  # further ones, which wait here and never in an inbox
         self._accepted_steps: deque[tuple[float, int]] = deque(maxlen=_RATE_TICK_COUNT)  # with the time of each tick
         self._silent_ticks = 0  # since the last message of any receiver
         self._is_stalled = self._skips_steps = False
@@ -108,15 +111,17 @@ class Outbox:
 
     def admits_step(self, step: int) -> bool:
         """Return whether the window has space for a batch of `step`."""
-        oldest_step = step - self._window_steps
+        window_steps = self._window_steps + self._takeover_steps
+        oldest_step = step - window_steps
         if self._is_window_open or oldest_step < self._accepted_step:
             return True
         sent_steps = (other for receiver in self._receivers.values() for other in receiver.unaccepted.values())
-        return self.get_backlog_steps(step) < self._window_steps and oldest_step < min(sent_steps, default=step)
+        return self.get_backlog_steps(step) < window_steps and oldest_step < min(sent_steps, default=step)
 
     def admits_overlap(self, step: int) -> bool:
         """A sender that has had no recent batch does not know whether the other senders' windows are full."""
-        return self._is_window_open or step - self._accepted_step <= self._window_steps + self._plan.round_steps
+        lead_steps_max = self._window_steps + self._takeover_steps + self._plan.round_steps
+        return self._is_window_open or step - self._accepted_step <= lead_steps_max
 
     def set_members(self, rank: int, addresses: list[str], standby_addresses: list[str], *, skips_steps: bool) -> None:
         """`skips_steps` is that of this sender's own stage's `Routing`."""
@@ -286,6 +291,7 @@ class Outbox:
         if routes or self.is_connected:
             self._disconnected_at = None if routes else self._context.host.now
         self._is_window_open = self._is_stalled or not routes or any(route.is_lagging for route in routes)
+        self._takeover_steps = _TAKEOVER_STEPS if any(route.is_slow for route in routes) else 0
         self.has_lag_downstream = self._is_window_open or any(route.has_lag_downstream for route in routes)
         self._on_lag_change()
 

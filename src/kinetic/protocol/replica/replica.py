@@ -147,6 +147,11 @@ class Replica:
         if isinstance(self.inbox, SourceInbox):
             self.inbox.forget_batches(Ledger(message.saved_complete))
 
+    def handle_verdict(self) -> None:
+        """Tell the senders at once, since a large stage's slow leader needs long to make a new table."""
+        if self._context.is_large:
+            self._announce_route()
+
     def handle_leader_close(self) -> None:
         """Start no forward pass until a sync or weights arrive, since a rollback would repeat it."""
         self._is_leader_silent, self._contributor.received_at = True, -math.inf
@@ -299,8 +304,8 @@ class Replica:
             is_lagging = (self._sync.is_lagging and not is_waiting) or self._is_leader_silent
             self._had_lag_downstream = self._outbox.has_lag_downstream
             has_lag_downstream = self._outbox.has_lag_downstream and not self._is_last
-            route = Route(self._sync.routing, is_lagging and self._is_listed, has_lag_downstream and self._is_listed)
-            self.inbox.announce_route(route)
+            flags = is_lagging, has_lag_downstream, self.is_slow and self._context.is_large
+            self.inbox.announce_route(Route(self._sync.routing, *(flag and self._is_listed for flag in flags)))
 
     def _return_surplus(self, routing: Routing) -> None:
         """A replica whose share has fallen by more than half does not keep the other replicas' steps waiting."""

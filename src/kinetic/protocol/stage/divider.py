@@ -47,11 +47,11 @@ class Divider:
         return counts
 
     def _estimate_capacities(self, active: list[Follower]) -> dict[Follower, float]:
-        """Leave out the slow replicas that add little. One whose pass outlasts two steps must not queue batches."""
+        """Leave out slow and lent replicas that add little. One whose pass outlasts two steps must queue no batch."""
         active = [item for item in active if not item.is_bypassed] or active
         capacities = dict(zip(active, _estimate_free_capacities([item.report for item in active]), strict=True))
         total = sum(capacities.values())
-        fast = {item: capacity for item, capacity in capacities.items() if not item.is_slow}
+        fast = {item: capacity for item, capacity in capacities.items() if not (item.is_slow or item.is_lent)}
         capacities = fast if _SLOW_GAIN_RATIO_MIN * sum(fast.values()) >= total else capacities
         limit = min(max(capacities.values()) / LAG_SLOWDOWN, total / (2 * self._plan.batches_per_step))
         return {item: capacity / 2 if capacity < limit else capacity for item, capacity in capacities.items()}

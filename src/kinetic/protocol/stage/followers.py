@@ -17,6 +17,9 @@ SLOWDOWN_RATIO = 2.5
 # The excess of `long_stall_share` over the lower quartile at which a follower becomes noisy, and ceases to be.
 _NOISY_EXCESSES = 0.2, 0.1
 _NOISY_TIMEOUTS_MIN = 4  # for which a replica stays noisy, since it stalls less without batches
+_LENT_SHARE_MAX = 0.5
+# Verdicts within one heartbeat have a common cause if there are this many, and more than this share of the replicas'.
+_COMMON_COUNT_MIN, _COMMON_SHARE = 4, 1 / 4
 _REMAINING_COUNT_MIN, _REMAINING_LOAD_MAX = 5, 0.5  # of the replicas that take the batches of bypassed ones
 
 
@@ -34,6 +37,9 @@ class Follower:
     is_silent: bool = False  # its reports are late, although its link is still open
     is_asked: bool = False  # it has not reported since a `ReportRequest`
     is_unresponsive: bool = False  # for longer than `StepMonitor` allows
+    slowed_at: float = -math.inf  # when its reports last changed to slow
+    is_presumed_slow: bool = False  # so many replicas have just become slow that its own verdict is likely to follow
+    is_lent: bool = False  # it is a replica of a large stage, and its process mostly runs a standby of another
     is_noisy: bool = False  # its host stalls it far more often than the others', though it may not be slow
     noisy_until: float = -math.inf
     is_bypassed: bool = False  # it is slow or noisy, and the stage's other replicas have time for its batches
@@ -46,7 +52,7 @@ class Follower:
 
     @property
     def relay_priority(self) -> tuple[float, ...]:
-        is_fit = self.is_present, not self.is_slow, not self.is_retired, not self.is_noisy
+        is_fit = self.is_present, not self.is_slow, not self.is_retired, not self.is_lent, not self.is_noisy
         return *is_fit, self.is_relay, -self.report.long_stall_share
 
     @property
@@ -55,7 +61,7 @@ class Follower:
 
     @property
     def is_slow(self) -> bool:
-        return self.report.is_slow or self.is_silent or self.is_unresponsive
+        return self.report.is_slow or self.is_silent or self.is_unresponsive or self.is_presumed_slow
 
 
 def compute_usual_stall_share(followers: list[Follower]) -> float:
@@ -87,7 +93,7 @@ class Followers:
         return statistics.median_high(capacities) if capacities and len(reports) > 1 else 0.0
 
     def mark_members(self, step_seconds: float) -> None:
-        """Set `is_noisy` and `is_bypassed`. A stage that mostly waits is faster without the replicas that stall."""
+        """Derive the flags from the reports. A stage that mostly waits is faster without the replicas that stall."""
         shares = sorted(item.report.long_stall_share for item in self.members)
         now, plan = self._context.host.now, self._context.plan
         for item in self.members:
@@ -95,6 +101,12 @@ class Followers:
                 item.noisy_until = now + _NOISY_TIMEOUTS_MIN * plan.failure_timeout_seconds
             item.is_noisy = now < item.noisy_until
         own = [item for item in self.members if not item.report.member.is_standby]
+        # The verdicts arrive one by one, and in a large stage each would change the table and many links.
+        slowed_count = sum(item.report.is_slow and now - item.slowed_at < plan.heartbeat_seconds for item in own)
+        has_common_cause = slowed_count >= _COMMON_COUNT_MIN and slowed_count > _COMMON_SHARE * len(own)
+        for item in own:
+            item.is_presumed_slow = self._context.is_large and has_common_cause
+            item.is_lent = self._context.is_large and item.report.time_share <= _LENT_SHARE_MAX
         fast = [item for item in own if not item.is_slow]
         for remaining in ([item for item in fast if not item.is_noisy], fast, own):
             capacity = sum(item.report.capacity * item.report.time_share for item in remaining)

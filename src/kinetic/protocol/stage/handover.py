@@ -25,7 +25,9 @@ _DIRECT_WEIGHTS_BYTES_MAX = 16 << 20  # a state is several times as large, and b
 _WEIGHTS_BYTES_PER_SECOND = 20e6  # at which the state of that many bytes of weights crosses a network
 # Each follower opens two links after a handover. Beyond a few, their TLS handshakes delay the successor's first step.
 _FREE_FOLLOWER_COUNT, _FOLLOWER_SECONDS = 8, 0.01
-_RETURN_COST_RATIO = 10  # a standby that only leads costs little, so it waits for this many times that delay
+# A standby that only leads costs little, so it waits for this many times that delay. The second applies once standbys
+# have replaced most of a large stage, whose next such lag then needs no handover.
+_RETURN_COST_RATIO, _LARGE_RETURN_COST_RATIO = 10, 100
 _VERDICT_SECONDS = 0.064  # within which the first of the replicas that slow down together report it
 _JOIN_TIMEOUTS, _START_TIMEOUTS = 2, 8  # without a handover after each join, in that first part of a term
 _NOISY_TIMEOUTS = 2  # for which a leader that is only noisy keeps its term
@@ -46,7 +48,7 @@ class HandoverCoordinator:
         self.successor: Follower | None = None
         self.suspended_until = -math.inf
         self.overload_count = 0  # the previous leaders in a row that had to hand over soon after their start
-        self._started_at = context.host.now
+        self._started_at, self._has_replaced_stage = context.host.now, False
         self.setup_seconds = 0.0  # that this leader took to create its optimizer
         self._alarm, self._due_at = Alarm(context.host), math.inf  # the end of the wait for a candidate
         self._slow_since = self._offered_at = math.inf  # after an offer, a follower may have taken over
@@ -63,6 +65,8 @@ class HandoverCoordinator:
         """Set `successor` once this leader has been slow for as long as a handover takes."""
         if self.is_leaving or self._context.host.now < self.suspended_until:
             return
+        standby_count = sum(item.report.member.is_standby for item in self._followers.members)
+        self._has_replaced_stage |= self._context.is_large and 2 * standby_count > self._context.replica_count
         now, successor = self._context.host.now, self._find_successor()
         self._slow_since = min(self._slow_since, now) if successor else math.inf
         setup_seconds = min(self.setup_seconds, self._context.plan.failure_timeout_seconds)
@@ -107,7 +111,10 @@ class HandoverCoordinator:
                 save_state()
                 return
             host.log_event(f"handing over to {successor.report.member.address} at step {state.step}")
-            for follower in self._standbys.list_followers():
+            followers = self._standbys.list_followers()
+            if self._context.is_large:  # A slow process needs tens of milliseconds for that many messages.
+                followers.sort(key=lambda item: item is not successor)
+            for follower in followers:
                 link, follower.link = follower.link, NullLink()  # The receiver closes it, or a message might be lost.
                 link.on_message = link.on_close = ignore_event
                 link.send(Handover(transfer, data) if follower is successor else Redirect(successor.report.member))
@@ -165,9 +172,10 @@ class HandoverCoordinator:
         if not (own := self._find_own_follower()):
             return seconds
         if own.is_retired and own.report.member.is_standby and not own.is_slow:
-            return seconds * _RETURN_COST_RATIO
+            return seconds * (_LARGE_RETURN_COST_RATIO if self._has_replaced_stage else _RETURN_COST_RATIO)
         if successor.is_candidate:  # Only the verdict of one of the stage's own replicas may still be missing.
-            seconds = 0.0 if successor.report.member.is_standby else min(seconds, _VERDICT_SECONDS)
+            has_standby = successor.report.member.is_standby or own.report.member.is_standby
+            seconds = 0.0 if has_standby else min(seconds, _VERDICT_SECONDS)
         if own.is_retired or (successor.is_candidate and self._has_severe_lag()):
             return seconds
         timeout_count = (1 << max(0, self.overload_count - 1)) - 1

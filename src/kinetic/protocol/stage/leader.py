@@ -128,6 +128,7 @@ class Leader:
         self._pins = PinKeeper(context, self._writer, self._committer, self._poller, self.followers, history)
         self._started_at = self._synced_at = self._ticked_at = self._host.now
         self._sync: Sync | None = None  # the newest
+        self._member_syncs: dict[Follower, Sync] = {}  # its variants, which name the relays
         self._sync_due_at = math.inf
         self._stalled_at = self._resumed_at = self._assignment_due_at = float("-inf")
         self._has_unsaved_completion = self._has_unsynced_follower = self._is_scattered = False
@@ -251,22 +252,28 @@ class Leader:
             follower.link.close()
             self._remove_follower(follower)
             follower = None
+        is_expected = follower is not None  # from the previous leader's transfer
         if follower:
             if self._allocator:  # The batches that it was assigned in this term have not reached it.
                 self._allocator.take_back_batches(follower)
             follower.link, follower.held, follower.reported_at = link, held, self._host.now
-            follower.is_silent, follower.synced_at, self._sync_due_at = False, None, -math.inf
+            follower.is_silent, follower.synced_at = False, None
         else:
             self.standbys.add_follower(follower := Follower(link, message.replica, held, self._host.now))
             self._handover.record_new_follower()
         link.on_message = partial(self._handle_report, follower)
         link.on_close = partial(self._remove_follower, follower)
+        if is_expected and self._context.is_large and self._sync:  # The table lists it, so no other one needs a sync.
+            link.send(self._member_syncs.get(follower, self._sync))
+            return
+        self._sync_due_at = -math.inf if is_expected else self._sync_due_at
         if member.address == self._router.deposed_address:
             self._router.deposed_address = None
         self._has_unsynced_follower |= member.worker_id in self._awaited_ids
         self._awaited_ids.discard(member.worker_id)
         self._update_disks()
-        self._update_routing()
+        if not (is_expected and self._context.is_large):  # `advance` does it once for all joins that have arrived.
+            self._update_routing()
         self._request_syncs()
 
     def handle_tick(self) -> None:
@@ -330,6 +337,8 @@ class Leader:
             self._send_syncs()
         if not (stepper := self._stepper) or self._handover.is_transferring:
             return
+        if self._context.is_large and self._start_due_transfer(stepper):  # The successor adds the many sums sooner.
+            return
         committer, recomputation = self._committer, self._recomputation
         while not (self._handover.is_leaving or self._is_paused(stepper)):
             can_pin = not stepper.cuts or committer.is_idle
@@ -343,10 +352,7 @@ class Leader:
                 self._accept_contribution(stepper, *self._contributions.popleft())
             else:
                 break
-        if self._handover.has_wait_ended():
-            self._update_successor()
-        if self._handover.successor and self._can_transfer(stepper):
-            self._transfer_term(stepper)
+        if self._start_due_transfer(stepper):
             return
         if len(members := self.followers.members) > 1 and self._step_monitor.check_followers(stepper.step, members):
             self._update_routing()
@@ -381,6 +387,13 @@ class Leader:
         record = self._writer.confirmed  # A successor would repeat a recomputation until the common cut has advanced.
         if is_ready and record.commit and (record.common_cut or 0) > self._recomputed_cut and not self._recomputation:
             self._handover.update_successor(self.publisher.weights_bytes, self._committer.copy_seconds)
+
+    def _start_due_transfer(self, stepper: Stepper) -> bool:
+        if self._handover.has_wait_ended():
+            self._update_successor()
+        if is_due := self._handover.successor is not None and self._can_transfer(stepper):
+            self._transfer_term(stepper)
+        return is_due
 
     def _can_transfer(self, stepper: Stepper) -> bool:
         commit = self._writer.confirmed.commit
@@ -522,6 +535,8 @@ class Leader:
         has_changed = follower.report.time_share != message.replica.time_share
         has_changed |= follower.is_silent or follower.report.is_slow != message.replica.is_slow
         has_changed |= follower.is_unresponsive
+        if message.replica.is_slow and not follower.report.is_slow:
+            follower.slowed_at = self._host.now
         follower.is_asked = follower.is_unresponsive = False
         was_leaving = follower.report.load.is_leaving
         has_changed |= was_leaving != message.replica.load.is_leaving
@@ -696,7 +711,8 @@ class Leader:
         for group in () if self._is_scattered else self.followers.list_groups():
             for index in group:
                 syncs[index] = replace(sync, parent=reports[group[0]].member.address, children=group)
-        for follower, message in zip(self.followers.members, syncs, strict=True):
+        self._member_syncs = dict(zip(self.followers.members, syncs, strict=True))
+        for follower, message in self._member_syncs.items():
             follower.link.send(message)
         self.standbys.send_due_syncs(sync)
 

@@ -61,7 +61,9 @@ class Router:
         is_known = set(stalled_addresses) <= set(previous.stalled)
         ledger = b"" if not stalled else previous.accepted if is_known else encode_ids(accepted or BitMap())
         table = _list_addresses(followers), ends, previous.cycle_steps, overdue_addresses, stalled_addresses, ledger
-        if Routing(previous.version, *table) != previous or (is_complete and not number):
+        # Senders act on `stalled` once for each table, so a large stage spares them one that only lists fewer.
+        kept = (previous.stalled, previous.accepted) if is_known and self._context.is_large else table[-2:]
+        if Routing(previous.version, *table[:-2], *kept) != previous or (is_complete and not number):
             self.routing = Routing((self._term, number + 1) if is_complete or number else (0, 0), *table)
         return self.routing is not previous or (self.is_lagging, self.lacks_capacity) != previous_lag
 

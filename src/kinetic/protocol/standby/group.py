@@ -16,6 +16,7 @@ _OWN_SHARE_MIN = 0.1
 # Lag that moves is found before its previous standbys have left. The least busy process must lead the next stage too.
 _IGNORED_LOAD = 0.5
 _DISPLACED_SHARE = 0.5  # of a standby's work; the rest fills the time in which the own stage waits for weights
+_LENT_LOAD_MIN = 0.25  # in replicas; from this standby work on, a process of a large stage is lent
 # A process that keeps becoming slow while its standbys work may be overloaded by them, so it withholds its time.
 _OVERLOAD_HALF_LIFE_TIMEOUTS, _WITHHELD_TIMEOUTS_MAX = 16, 64
 _UTILIZATION_TIMEOUTS = 8  # the time constant with which the peak of the utilization is forgotten
@@ -87,6 +88,7 @@ class NodeGroup:
                 self._record_overload()
             for node in self.nodes:
                 node.send_due_report()
+                node.replica.handle_verdict()
         can_start_pass &= self._builder.building_since == math.inf
         for node in [node for node in self._queue if not node.is_idle]:
             running_node = self._queue[-1]
@@ -160,4 +162,8 @@ class NodeGroup:
             other_load = max(0.0, total_load - load - ignored_load)
             node.set_time_share(round(min(share_max, offered_share / (1 + other_load)), 2))
         if self.home:
-            self.home.set_time_share(round(max(_OWN_SHARE_MIN, 1 - _DISPLACED_SHARE * offered_share * total_load), 2))
+            own_share = 1 - _DISPLACED_SHARE * offered_share * total_load
+            if self.home.context.is_large and total_load >= _LENT_LOAD_MIN:
+                # Each stage hosts an equal part of a slow stage's standbys, so this share loads all processes equally.
+                own_share = 1 / self._plan.stage_count
+            self.home.set_time_share(round(max(_OWN_SHARE_MIN, own_share), 2))

@@ -48,8 +48,16 @@ class StandbyPool:
         return self._followers.members + self.idle
 
     def dump_state(self) -> list[FollowerState]:
+        now = self._context.host.now
         return [
-            FollowerState(item.report, encode_ids(item.held), item.is_retired, item.is_silent, item.is_candidate)
+            FollowerState(
+                item.report,
+                encode_ids(item.held),
+                item.is_retired,
+                item.is_silent,
+                item.is_candidate,
+                now - item.slowed_at,
+            )
             for item in self.list_followers()
         ]
 
@@ -58,7 +66,7 @@ class StandbyPool:
         for state in states:
             follower = Follower(NullLink(), state.report, decode_ids(state.held), self._context.host.now)
             follower.is_retired, follower.is_silent = state.is_retired, state.is_silent
-            follower.is_candidate = state.is_candidate
+            follower.is_candidate, follower.slowed_at = state.is_candidate, self._context.host.now - state.slow_seconds
             # A slow one needs many round trips to join, so the others take the batches for which a step would wait.
             follower.is_asked = follower.is_unresponsive = state.report.is_slow and not self._is_local(follower)
             follower.routed_at = self._context.host.now if follower.is_asked else follower.routed_at
@@ -108,6 +116,8 @@ class StandbyPool:
         selected = self._select_standbys(impaired, absent_count)
         impaired.sort(key=lambda item: item.report.member != self._context.member)
         retired = impaired[: _RETIRED_PER_STANDBY * len(selected)]
+        if self._context.is_large:  # With the previous activation's ranks, the pools still have the connections.
+            selected.sort(key=lambda item: item.report.member.address)
         for follower in selected:
             if follower in self.idle:
                 self.idle.remove(follower)
@@ -168,6 +178,7 @@ class StandbyPool:
 
         count_max = _SPREAD_FACTOR * (math.ceil(deficit) + max(0, plan.batches_per_step - replica_count))
         count_max = max(count_max, _ALTERNATING_COUNT) if replica_count == 1 else count_max
+        count_max = math.ceil(deficit) if self._context.is_large else count_max  # Each host is lent as a whole.
         selected: list[Follower] = []
         for follower in sorted(candidates, key=get_rank, reverse=True)[:count_max]:
             shares = (item.report.time_share for item in selected)  # A spare loses nothing.
