@@ -24,6 +24,7 @@ that it started from. Two versions share their history up to an id exactly if bo
 
 Two histories stay on one branch only if one leader continues in both, so it was restored with its memory. It then misses the late
 machine, as a replica or as a holder, and starts a branch. Until then it repeats the lost ids, so each version has a nonce, and each branch names its parent's.
+A lost commit is still mistaken for an ancestor if that leader repeats its id, and makes another commit before the branch starts. By reading, that needs commits that were already queued, or a late disk that has joined the holders in the lost history only.
 
 ## Options
 
@@ -66,7 +67,7 @@ and one that waits in B waits for an operator in A. `tests/simulation/test_forks
 | Compare the store's elapsed time, or the wall clock, with the worker's | It would separate the first pair only until the store's machine pauses too, or the restored clock is corrected. Not built. | |
 
 The gap timer only chooses between A and B: after 4 F without the store, the job takes the state for B and asks the disks. So in this one state, safety depends
-on a timer. It decides only whether the job *continues from* the steps. Their files are kept either way, with one exception.
+on a timer. It decides only whether the job *continues from* the steps. Their files are kept either way, except in that case of a restored leader and in the next.
 
 ### One lost commit that was not announced (720)
 

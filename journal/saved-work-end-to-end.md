@@ -17,4 +17,6 @@ SeaweedFS shared three cores of a busy machine. A monitor uploaded a checkpoint 
 **Result.** No saved step fell in any read of the store. `audit` passed P1 to P5 on 5,996 step records, `status` had no warning about copies, and no disk had `missed/`. The proxy lost 19 responses to PUT, 20 to GET and 8 to HEAD.
 All four remaining uploads matched their manifests. `kinetic evaluate` loaded `best` from the bucket with a held-out loss of 0.0121, and `final` with 0.0189, as the monitor had reported.
 
-It found no bug. The files are too small for multipart uploads, which `tests/cluster/test_uploads.py` covers.
+A second run, of 4 epochs and with SIGTERM to the holders of stage 1, passed too. It lost 58 responses, and `best` had 0.0102 and `final` 0.0108.
+
+Neither found a bug. The files are too small for multipart uploads, which `tests/cluster/test_uploads.py` covers.

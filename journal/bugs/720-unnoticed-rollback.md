@@ -18,5 +18,7 @@ repeated ids on the same branch (found by reading), so each version has a nonce.
 shows why. The documents had called these states assumptions of P1. They are bugs, with expected failures in `tests/known_bugs/test_recovery_limits.py`.
 
 **Tests.** `tests/cluster/test_forks.py`, `tests/unit/test_missed_versions.py` and `tests/simulation/test_forks.py`. Every other simulated job fails if a disk reports a fork.
+With real workers, one run each: two machines that returned after 33 elections kept and reported their lost steps, and one that had only ancestors deleted them without a warning.
+The first test of a single commit passed without the fix, since the first stage had seen that commit. It now pauses that stage.
 
 **Cost.** See [branches.md](../branches.md#cost).

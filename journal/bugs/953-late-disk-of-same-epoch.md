@@ -17,6 +17,8 @@ started a recovery that replaced everything saved since the restore. Nothing was
 chose the lost history. A recovery that accepts a loss, or finds a restored disk, now skips 256 epochs, so its ids exceed those of a lost history with up to 127 recoveries. The tests are
 `test_restored_job_shares_no_commit_id_with_a_lost_history_that_has_had_recoveries` and `test_empty_store_continues_a_restored_job_although_a_disk_has_the_lost_history`.
 
+In the case that found the bug, with real workers, `audit` now names the acknowledged commits that the restore has lost, and no differing copies.
+
 **Cost.** Terms have 32 bits. After about 830 such recoveries half of them are used, and no further recovery skips any.
 
 **Still open.** Two restores of one backup see the same disks, and so choose the same epoch (`tests/known_bugs/test_recovery_limits.py`). A random epoch would separate their ids but not order
