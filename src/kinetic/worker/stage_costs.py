@@ -95,7 +95,9 @@ class CostMeter:
 
 def _list_log_seconds(record: CommitRecord) -> list[float]:
     """Return the logarithm of each replica's time for a batch and its messages. Lag is left to the standbys."""
-    reports = [item for item in record.replicas if item.capacity and item.pass_share and not item.member.is_standby]
-    reports = [item for item in reports if not item.is_slow]
+    reports = [item for item in record.replicas if not item.member.is_standby]
+    if 2 * sum(item.is_slow for item in reports) > len(reports):  # The others' verdicts are late, or briefly wrong.
+        return []
+    reports = [item for item in reports if item.capacity and item.pass_share and not item.is_slow]
     ratio = min((report.overhead_share / report.pass_share for report in reports), default=0.0)
     return [math.log((1 + ratio) / report.capacity) for report in reports]

@@ -26,7 +26,8 @@ from kinetic.protocol.routing import Routing
 
 _LINK_COUNT = 2  # that stay open without batches, so that a failed receiver has a substitute at once
 _STANDBY_LINK_COUNT, _STANDBY_LINKS_PER_STAGE = 3, 8  # the most that stay open to idle standbys
-_TAKEOVER_STEPS = 12  # that a slow receiver adds to the window; see journal/takeover-at-20-replicas.md
+# A slow receiver adds these to the window. They are fewer than the default backlog that starts interim gradients.
+_TAKEOVER_STEPS = 8
 _RATE_TICK_COUNT, _TRANSIT_STEPS_MAX = 8, 64
 _IDLE_TIMEOUTS = 8  # any other link is closed after this many failure timeouts without a batch
 
