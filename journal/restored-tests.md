@@ -228,3 +228,14 @@ A model that wrote none of the changes also checked the changed test lines since
 | The accuracy in `cluster/test_changed_jobs.py` | The old test was wrong. A checkpoint before microbatch 250 gives 2 epochs, and then 0.4.0 fails too: 0.645 and 0.695, against 0.68 to 0.71 in four runs of 0.4.1. CI's 0.675 fits that. With 3 epochs, 0.4.0 gives 0.815 to 0.855 and 0.4.1 gives 0.825; with 6, 0.945 and 0.95. (Both 2-epoch runs of 0.4.0, and two of 0.4.1, had `max_unsaved_steps = 4` in the first job, for an early checkpoint.) The new bound is **weaker**: 4 epochs already give 0.93, so a restore that lost the weights, with 5 epochs left, would probably pass, where the 2 epochs left in the old test would probably have failed. That fault was not injected. The assertions on IDs and counters are the same. |
 
 After that review, the accuracy's test has at least 4 epochs and a bound of 0.88, which 3 epochs did not reach with 0.4.1. Eight runs gave 0.92 to 0.935.
+
+A model that wrote none of them reviewed the tests that the fixes of bugs 600, 1062, 980, 1069, 824, 1065 and 345 changed, and the closing of bug 162.
+
+| Test | Verdict |
+|---|---|
+| `test_tar_shards.py` | As strict. The `xfail` test passes with the same assertion, in four cases. It calls `read_training_batch`, and `cluster/test_empty_microbatches.py` shows that passes do too. |
+| `cluster/test_changed_jobs.py` | Stricter. The last stage's `applied` has exactly the replayed ids more, `fed_back` is now compared too, and a restore to one stage is added. The accuracy's bound is unchanged. |
+| `cluster/test_standbys.py` | Stricter. The constant persistent buffer is back. The test that expected no standby asserted bug 600, and its successor checks each buffer's exact value after a handover, but after no kill. |
+| `test_pytorch_buffers.py` | As strict. The removed test read a field that no longer exists. Its six models are in `test_pass_sequence.py`, where the rarely changing buffer is a counter that starts to change late. |
+| `known_bugs/` | As strict. Each removed case has a passing test, and the open parts of 600, 1065 and 345 keep a strict `xfail`. The new test beside 48 and 352 has its own one-stage `backprop` programs, so it shows nothing about the synthetic rule. |
+| `test_prepare_alignment.py` | **Weaker:** the `xfail` that expected a refusal of a stream cut between packets now asserts that it is accepted. The product is unchanged, and such a file cannot be told from a shorter recording. A later `end` is refused by `read_samples`, not by `read_header`. The cuts inside a packet are unchanged. |
