@@ -74,7 +74,6 @@ def test_a_saved_state_continues_under_the_other_optimizer(saved_optimizer, opti
     chain = train_chain(build_model(3, optimizer=saved_optimizer), 200, 5, 400)
     saved_loss, model = evaluate_chain(chain)["loss"], build_model(3, optimizer=optimizer)
     chain.optimizers = [model.create_optimizer(index, copy_state(item)) for index, item in enumerate(chain.optimizers)]
-    chain.stages = [model.create_stage(index) for index in range(3)]  # their heads have another block count
     for _ in range(100):
         chain.run_step()
     assert evaluate_chain(chain)["loss"] < 0.95 * saved_loss
@@ -82,8 +81,9 @@ def test_a_saved_state_continues_under_the_other_optimizer(saved_optimizer, opti
 
 
 @pytest.mark.parametrize("width", [1, 128])
-def test_the_profile_bounds_the_saved_state(width):
-    model = build_model(3, model={"width": width}, optimizer="soap", wire_dtype="float32")
+@pytest.mark.parametrize("stage_count", [3, 16])
+def test_the_profile_bounds_the_saved_state(width, stage_count):
+    model = build_model(stage_count, model={"width": width}, optimizer="soap", wire_dtype="float32")
     state = train_chain(model, 15, 7, 100, interim_stage=1).optimizers[0].dump_state()
     assert sum(array.nbytes for array in state.values()) <= model.profile.state_bytes
 
@@ -111,8 +111,8 @@ def test_soap_is_refused_for_a_pytorch_model():
 
 def test_a_saved_head_of_one_block_gets_a_second_one_without_an_output():
     """Release 0.4.0 saved such a head with SOAP too, and no slow average."""
-    saved = copy_state(train_chain(build_model(3, optimizer="adamw"), 50, 5, 400).optimizers[0])
-    state = build_model(3, optimizer="soap").create_optimizer(0, saved).dump_state()
+    saved = copy_state(train_chain(build_model(16, optimizer="adamw"), 50, 5, 400).optimizers[0])
+    state = build_model(16, optimizer="soap").create_optimizer(0, saved).dump_state()
     for name in ("predictor/up", "predictor/down", "predictor/out"):
         np.testing.assert_array_equal(state[name], saved[name])
     moments = saved["optimizer/predictor_moments"]
@@ -120,6 +120,33 @@ def test_a_saved_head_of_one_block_gets_a_second_one_without_an_output():
     assert state["optimizer/predictor_counts"].tolist() == [50] * 5
     assert state["predictor/second_up"].any() and not state["predictor/second_down"].any()
     assert not state["predictor/slow_average/gradient"].any()
+
+
+@pytest.mark.parametrize(("saved_optimizer", "optimizer"), [("adamw", "soap"), ("soap", "adamw")])
+def test_a_deep_chain_continues_with_another_count_of_head_blocks(saved_optimizer, optimizer):
+    chain = train_chain(build_model(16, optimizer=saved_optimizer), 200, 5, 400)
+    saved_loss, model = evaluate_chain(chain)["loss"], build_model(16, optimizer=optimizer)
+    chain.optimizers = [model.create_optimizer(index, copy_state(item)) for index, item in enumerate(chain.optimizers)]
+    chain.stages = [model.create_stage(index) for index in range(16)]
+    for _ in range(100):
+        chain.run_step()
+    assert evaluate_chain(chain)["loss"] < 0.95 * saved_loss
+
+
+def test_restored_optimizers_of_a_deep_chain_continue_identically():
+    model = build_model(16, optimizer="soap")
+    expected, restored = (train_chain(model, 50, 7, 200) for _ in range(2))
+    restored.optimizers = [model.create_optimizer(i, copy_state(item)) for i, item in enumerate(restored.optimizers)]
+    assert restored.optimizers[0].dump_state()["predictor/slow_average/gradient"].any()
+    for _ in range(50):
+        expected.run_step()
+        restored.run_step()
+    np.testing.assert_equal(restored.get_parameters(), expected.get_parameters())
+
+
+def test_a_short_chain_has_heads_of_one_block_and_no_slow_average():
+    state = build_model(15, optimizer="soap").create_optimizer(0, None).dump_state()
+    assert not state.keys() & {"predictor/second_up", "predictor/slow_average/gradient"}
 
 
 def test_the_slow_average_adds_twice_a_lasting_gradient_without_its_component_along_the_weights():

@@ -16,8 +16,8 @@ does not follow its head has a = 0, and c = 1 up to the delay that its `LeadCont
 whose lead is within that delay over sqrt(cosine), and up to twice that lead a and c lie between the two cases.
 
 The built-in model from random weights counts every cosine as 1. Its early stages' cosines fall as the chain's loss gets
-far below their heads', and any partial trust would then keep it from falling further (journal/full-run-loss.md). With
-SOAP, its first filter also takes a `SlowAverage` of the true gradients.
+far below their heads', and any partial trust would then keep it from falling further (journal/full-run-loss.md). In
+a deep chain with SOAP, its first filter also takes a `SlowAverage` of the true gradients.
 """
 
 import math

@@ -88,7 +88,7 @@ def get_output_rate_factor(training: TrainingSettings, rate_max: float) -> float
 
 
 def compute_depth_rate_factor(stage: int, stage_count: int) -> float:
-    """Return the factor on the learning rate, but not on the weight decay, of a built-in stage with SOAP.
+    """Return the factor on the learning rate, but not on the weight decay, of a deep chain's stage with SOAP.
 
     An early head lacks most of the later stages' capacity. At the full rate its stage learns features that suit only
     that head, and every later stage and head must follow each of its steps (journal/deep-chains.md).

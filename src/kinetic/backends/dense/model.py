@@ -29,6 +29,7 @@ from kinetic.learning.soap import estimate_rotation_bytes
 # A pass makes about 3 multiply-adds for each parameter and frame: 10 ms at 50 GFLOP/s. A step takes about 10 ns each.
 _BRIEF_PRODUCT_MAX, _BRIEF_PARAMETER_COUNT_MAX = 80_000_000, 500_000
 _BRIEF_SOAP_PARAMETER_COUNT_MAX = 50_000
+_DEEP_STAGE_COUNT_MIN = 16  # At 6 stages, the rule of deep chains cost more time than it gained.
 
 
 class DenseModel:
@@ -51,7 +52,9 @@ class DenseModel:
         self._model, self._training, self._predictor, self._dataset = model, training, predictor, dataset
         # Heads of two blocks, a slow average, and rates that rise along the chain (journal/deep-chains.md)
         is_synthetic_soap = training.rule == "synthetic" and training.optimizer == "soap"
-        self._has_large_step_rule = is_synthetic_soap and model.initial_weights is None
+        self._has_deep_rule = (
+            is_synthetic_soap and model.initial_weights is None and model.stages >= _DEEP_STAGE_COUNT_MIN
+        )
 
     @property
     def profile(self) -> ModelProfile:
@@ -79,7 +82,7 @@ class DenseModel:
     def create_optimizer(self, stage: int, state: Tensors | None) -> FlatOptimizer:
         layout, head_layout = self._create_layout(stage), self._create_head_layout(stage)
         rate_max = compute_readout_rate_max(self._training, self._model.width)
-        depth_factor = compute_depth_rate_factor(stage, self.stage_count) if self._has_large_step_rule else 1.0
+        depth_factor = compute_depth_rate_factor(stage, self.stage_count) if self._has_deep_rule else 1.0
         rate_factors = dict.fromkeys(layout.shapes, depth_factor)
         if self.stage_count > 1:
             rate_factors["output"] = get_output_rate_factor(self._training, rate_max)
@@ -95,7 +98,7 @@ class DenseModel:
             is_held=self._model.initial_weights is not None,  # new heads and a new chain share their output matrix
             is_normalized=False,  # it raises this model's loss by up to 6% at long delays (journal/learning-trust.md)
             rate_factors=rate_factors,
-            has_slow_average=self._has_large_step_rule,
+            has_slow_average=self._has_deep_rule,
             head_rate_max=rate_max,
             loss_scale_range=select_scale_range(self._target_variance, has_own_loss=False),
             progress_scale=compute_progress_scale(self._dataset),
@@ -149,7 +152,7 @@ class DenseModel:
         narrow_width = min(2 * self._model.width, head.NARROW_HIDDEN_WIDTH_MAX)
         hidden_width = self._predictor.hidden_width or max(narrow_width, head.select_hidden_width(self._model.width))
         return head.create_head_layout(
-            self._model.width, hidden_width, self._dataset.class_count, has_second_block=self._has_large_step_rule
+            self._model.width, hidden_width, self._dataset.class_count, has_second_block=self._has_deep_rule
         )
 
     def _create_weights(self, stage: int, layout: Layout) -> Array:
