@@ -58,6 +58,15 @@ def compute_selected_loss(select_frames, outputs, batch):
     return compute_entropy(outputs, batch["labels"].where(select_frames(batch["extra"]), -100))
 
 
+def compute_masked_loss(ignore_index, outputs, batch):
+    losses = functional.cross_entropy(outputs.mT, batch["labels"], reduction="none", ignore_index=ignore_index)
+    return losses[batch["extra"] > 0].sum(), batch["extra"].sum().clamp(min=1)
+
+
+def add_mean_pitch(_, values, pitch):
+    return values + 4 * pitch.mean(1)[:, None, None]
+
+
 def create_classes(time):
     return 1 + torch.arange(time) % 3
 
@@ -94,6 +103,10 @@ PROGRAMS = {
         255,
     ),
     "targets_with_a_missing_value": (torch.ones, pass_frames, compute_pitch_loss, -1),
+    "summed_mask": (torch.ones, pass_frames, partial(compute_masked_loss, -100), 0),
+    "summed_mask_with_another_ignore_index": (torch.ones, pass_frames, partial(compute_masked_loss, -1), 0),
+    "summed_integer_mask": (partial(torch.ones, dtype=int), pass_frames, partial(compute_masked_loss, -100), 0),
+    "values_that_saturate_the_loss": (torch.ones, add_mean_pitch, partial(compute_selected_loss, lambda x: x > 0), 0),
     "additive_mask": (torch.zeros, attend_frames, None, -10_000),
     "additive_mask_of_a_pooled_model": (torch.zeros, pool_frames, None, -10_000),
     "values": (torch.ones, lambda _, values, pitch: (values + pitch[..., None]).tanh(), None, 0),

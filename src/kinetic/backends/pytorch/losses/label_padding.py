@@ -69,6 +69,21 @@ def select_padding_values(
             counts[3] = 0 if frame_mask is None else _count_affected_outputs(pipeline, trial, frame_mask)
         return counts
 
+    def preserves_outputs(name: str, value: int) -> bool:
+        """A large input can saturate the loss, whose zero gradients would look like ignored padding."""
+        if name == "labels":
+            return bool(count_trial_effects((name, value))[3] == count_trial_effects()[3])
+        with suppress(Exception):
+            first, second = (_compute_outputs(pipeline, fill_padding({name: item})) for item in (0, value))
+            return all(left.allclose(right, equal_nan=True) for left, right in zip(first, second, strict=True))
+        return False
+
+    def is_added_to_count(name: str, value: int) -> bool:
+        """Return whether `value` lowers only the loss's count and `-value` raises it, as in the sum of a mask."""
+        expected, counts = count_trial_effects(), count_trial_effects((name, value))
+        lowers_only_count = counts[0] < expected[0] and (counts[1:] == expected[1:]).all()
+        return bool(lowers_only_count and expected[0] < count_trial_effects((name, -value))[0] < np.inf)
+
     def select_value(name: str, array: NDArray[Any]) -> int | None:
         """Prefer a value that lowers a count by itself. A constant of the loss must not change a stage's outputs."""
         expected, values = count_trial_effects(), [1 if array.dtype == bool else IGNORED_LABEL]
@@ -78,8 +93,9 @@ def select_padding_values(
             values = [_MASKED_LOGIT] if has_mask_values and _is_additive_mask(pipeline, *trials) else []
         if array.dtype != bool and not (values and _is_lower(count_trial_effects((name, values[0])), expected)):
             others = list(constants.values)[:_CONSTANT_COUNT_MAX]
-            values += [value for value in others if count_trial_effects((name, value))[3] == expected[3]]
+            values += [value for value in others if preserves_outputs(name, value)]
         values = [value for value in values if (count_trial_effects((name, value)) <= expected).all()]
+        values = [value for value in values if name == "labels" or not is_added_to_count(name, value)]
         return max(values, key=lambda value: _is_lower(count_trial_effects((name, value)), expected), default=None)
 
     candidates = {name: value for name, array in arrays.items() if (value := select_value(name, array)) is not None}
