@@ -208,6 +208,15 @@ and checked the table above against 545ff944. Its statements hold, with the gaps
 | Bug 293 with a copy of etcd's files at F = 1 s; a sole paused follower on real processes | Each passed once. A delay on a loaded machine makes their pause a gap, so they are not restored. |
 | `promises/check.py` lets a recovered pin start with one copy | Not run. A recovery does not copy pins. |
 
+Another model, which wrote none of them either, reviewed the changes of dc29a316 to 94fc7501 for bugs 720, 953 and 1065.
+
+| Test | Verdict |
+|---|---|
+| `test_ancestors_are_not_reported_after_any_number_of_branches` | **Weaker**, like the product: it now needs a holder's periodic checks. Without them it fails from 32 branches on, and it stops short of the log's 4,096. Bug 1170 was in that gap. |
+| The `xfail` tests of bugs 720 and 1065 | As strict. The old case of one lost commit remains, now on real disks. The cases of many branches and of a whole target pass as ordinary tests. |
+| `simulation/forks.py` | Its condition is stricter, since one announced commit counts. A third of the seeds now end the lost history early. Of CI's six, three fork, and none has a long absence. |
+| The simulated disk | It refuses more than before, as real disks do. But its branch log is never lost or behind, its writes ignore incomparable files, and it takes a file's name as a recorded acknowledgement of the parent. So it could not show bug 1170. |
+
 | Promise | Change |
 |---|---|
 | Standbys with one replica | **Weaker:** any persistent buffer but BatchNorm's rules them out, even a constant (bug 832 widens 600). |

@@ -280,6 +280,19 @@ def test_disks_restore_the_branch_log_of_an_empty_store(run):
     assert not run.open_disk("c").list_version_ids()
 
 
+@pytest.mark.parametrize("early_branch_count", [1, BRANCH_COUNT])
+def test_late_disk_reports_no_ancestor_although_it_starts_first_after_a_recovery(run, early_branch_count):
+    """Bug 1170. With `BRANCH_COUNT` early branches, the late disk has a branch log of its own."""
+    commit = start_branches(run, write_branch(run, None, 1, [10], "abc")[-1], early_branch_count)
+    (commit,) = write_branch(run, commit, commit.id.term + 1, [commit.state.step + 1], "ac")
+    replace_record(run, commit)
+    check_disk(run.open_disk("c"), run.store, run.job.plan)
+    start_branches(run, commit, 2 * BRANCH_COUNT)
+    empty_store(run)
+    assert run.recover().is_recovered
+    assert check_returned_disk(run, "c") == (None, [])
+
+
 def test_old_pin_is_neither_moved_nor_reported_without_a_branch_log(run):
     (pin,) = write_branch(run, None, 1, [10], "ac")
     saved = start_branches(run, pin, 2 * BRANCH_COUNT, has_checks=False, pins=(pin,))

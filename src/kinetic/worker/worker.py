@@ -41,6 +41,7 @@ from kinetic.job.recovery.rollback import (
     has_unsuperseded_versions,
     read_commit_records,
     read_records_for_disk,
+    restore_branch_logs,
 )
 from kinetic.job.registration import require_finished_job
 from kinetic.job.run import is_plan_complete
@@ -248,6 +249,7 @@ class Worker:
                     raise JobEndedError(control)
 
         await self._call_store(partial(save_job_copy, self._store, self._opened_directory))
+        await self._call_store(partial(restore_branch_logs, disk, self._store))
         flags = {"is_verified": bool(self._access.run_directory), "has_roster": bool(disk.state_file.state.roster)}
         if flags["has_roster"] and not flags["is_verified"]:  # `verify_store` needs the disk's present address.
             await self._register_worker(driver)

@@ -13,6 +13,7 @@ from kinetic.job.access import WORKERS_NAME
 from kinetic.job.fenced_store import FencedStore
 from kinetic.job.record import Job
 from kinetic.job.recovery.host import ThreadedHost
+from kinetic.job.recovery.rollback import restore_branch_logs
 from kinetic.job.restore import read_start_state
 from kinetic.protocol.host import CopyRequest, CopyResult, Records
 from kinetic.protocol.procedures import StepError
@@ -67,6 +68,10 @@ class _DirectoryHost(ThreadedHost):
             if not value or Path(msgspec.msgpack.decode(value, type=WorkerRecord).data_dir).name != path.name:
                 record = WorkerRecord(member, slot.stage if slot else None, 0, str(path))
                 self._store.swap_record(key, revision, msgspec.msgpack.encode(record))
+
+    def restore_branch_logs(self) -> None:
+        for disk in self._disks.values():
+            restore_branch_logs(disk, self._store)
 
     def list_records(self, prefix: str, on_result: Callable[[Records | None], None]) -> None:
         """Only the workers are listed. They are not running, so the store may lack their records."""
@@ -137,4 +142,5 @@ def recover_directory(store: FencedStore, job: Job, run_directory: Path, *, acce
     if not epoch and host.disk_error:
         raise KineticError(f"cannot rebuild the store of {run_directory}: {host.disk_error}")
     host.register_directories(slots)
+    host.restore_branch_logs()
     return msgspec.structs.replace(coordinator.status, coordinator="") if epoch else coordinator.status

@@ -9,7 +9,7 @@ import msgspec
 
 from kinetic.errors import KineticError, StoreUnavailableError
 from kinetic.job.fenced_store import FencedStore
-from kinetic.protocol.lineage import BRANCH_COUNT, BranchLog, extend_branch_log, get_commit_lineage
+from kinetic.protocol.lineage import BRANCH_COUNT, LOGGED_BRANCH_COUNT, BranchLog, extend_branch_log, get_commit_lineage
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import BRANCH_LOG_PREFIX, NO_COMMIT_ID, CommitRecord, Roster, get_commit_record_key
 from kinetic.protocol.recovery.state import STATE_KEY, RecoveryState, decode_state
@@ -49,9 +49,7 @@ def _has_unlogged_branches(disk: Disk, stage: int, branches: BranchLog) -> bool:
 
 def _update_branch_log(disk: Disk, store: FencedStore, stage: int) -> CommitRecord:
     """Give `disk` and `store` the longer of their logs, up to the commit record that is returned."""
-    key = f"{BRANCH_LOG_PREFIX}{stage:04d}"
-    value, revision = store.get_records([key]).get(key, (msgspec.msgpack.encode(()), 0))
-    stored_log = msgspec.msgpack.decode(value, type=BranchLog)
+    key, revision, stored_log = _read_branch_log(store, stage)
     record = read_commit_records(store, [stage])[stage]  # It is read second, so it is at least as new as that log.
     lineage = get_commit_lineage(record.commit)
     log = max((extend_branch_log(item, lineage) for item in (stored_log, disk.get_branch_log(stage))), key=len)
@@ -60,6 +58,29 @@ def _update_branch_log(disk: Disk, store: FencedStore, stage: int) -> CommitReco
         if log == stored_log or store.swap_record(key, revision, msgspec.msgpack.encode(log)):
             disk.shared_branches[stage] = log[-1]
     return record
+
+
+def _read_branch_log(store: FencedStore, stage: int) -> tuple[str, int, BranchLog]:
+    """Return its key, its revision and the log."""
+    key = f"{BRANCH_LOG_PREFIX}{stage:04d}"
+    value, revision = store.get_records([key]).get(key, (msgspec.msgpack.encode(()), 0))
+    return key, revision, msgspec.msgpack.decode(value, type=BranchLog)
+
+
+def restore_branch_logs(disk: Disk, store: FencedStore) -> None:
+    """Append the later branches of `disk` to the logs of `store`, which may have been emptied or restored.
+
+    Call it before `disk` takes part in a recovery, since the other disks compare their files as soon as that ends.
+    """
+    for stage in disk.get_newest_ids():
+        while log := disk.get_branch_log(stage):
+            key, revision, stored_log = _read_branch_log(store, stage)
+            if stored_log and stored_log[-1] not in log[:-1]:
+                break
+            later_branches = log[log.index(stored_log[-1]) + 1 :] if stored_log else log
+            value = msgspec.msgpack.encode((*stored_log, *later_branches)[-LOGGED_BRANCH_COUNT:])
+            if store.swap_record(key, revision, value):
+                break
 
 
 def read_roster(store: Store) -> Roster | None:
