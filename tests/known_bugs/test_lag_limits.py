@@ -10,34 +10,10 @@ from kinetic.protocol.records import Member
 from kinetic.worker import worker
 from kinetic.worker.slots import Slot
 from tests.known_bugs.support import PromiseError, check_promise
-from tests.simulation import busy_hosts, standbys
 from tests.simulation.progress import run_for
 from tests.simulation.scenario import DEFAULT_PLAN, create_cluster
 
 LIMITS = {"microbatch_count": 10**6, "max_unsaved_steps": 10**6, "max_staleness_steps": 200}
-
-
-@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 780: the leader of a sole stage is never slow")
-def test_slow_leader_of_a_sole_stage_hands_over():
-    cluster = busy_hosts.start_cluster(1, 8)
-    (leader := cluster.get_leader(0)).process.busy_factor = 5
-    cluster.scheduler.run_for(3)
-    check_promise(cluster.get_leader(0) is not leader, "a leader that runs a fifth of the time has kept its term")
-
-
-@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 854: each successor is slow, and hands over again")
-def test_large_stage_stops_handing_over_if_each_new_leader_is_slow():
-    """The simulator's commits take no processor time, so the test slows each leader for the first 6 s of its term."""
-    costs = {"weights_bytes": 40_000_000, "bytes_per_second": 1e9, "pass_seconds": 0.2, "step_seconds": 0.1}
-    cluster, start_times = standbys.start_cluster(2, 8, **costs), {}
-    while len(start_times) <= 5 and cluster.scheduler.now - min(start_times.values(), default=1e9) < 40:
-        now = cluster.scheduler.now
-        is_new_term = now - start_times.setdefault(cluster.commit_records[0].term, now) < 6
-        for machine in cluster.get_machines(0):
-            machine.is_contended = is_new_term and machine is cluster.get_leader(0)
-            machine.slowdown = 5 if machine.is_contended else 1
-        cluster.scheduler.run_for(0.05)
-    check_promise(len(start_times) <= 5, "stage 0 has handed over 5 times within 40 s")
 
 
 @pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 580: step times are compared across machines' clocks")

@@ -34,6 +34,8 @@ _NOISY_TIMEOUTS = 2  # for which a leader that is only noisy keeps its term
 _STALL_SHARE_STEP = 0.02  # smaller differences between successors are noise
 _OVERLOAD_TIMEOUTS, _OVERLOAD_COUNT_MAX = 8, 7  # a leader that is slow this soon may be overloaded by its role
 _OVERLOAD_SLOWDOWN_MAX = 3.5  # a leader that is slower than this has lag of another cause
+# A state that takes longer to copy gives each term a grace period, of this many times that duration or more.
+_SMALL_STATE_SECONDS, _GRACE_COST_RATIO = 0.1, 2
 _DETECTION_SECONDS = 0.03  # for which a leader has been slow when it learns of it
 
 
@@ -49,6 +51,7 @@ class HandoverCoordinator:
         self.suspended_until = -math.inf
         self.overload_count = 0  # the previous leaders in a row that had to hand over soon after their start
         self._started_at, self._has_replaced_stage = context.host.now, False
+        self._grace_seconds = 0.0  # from `_started_at`, in which this leader's lag does not count
         self.setup_seconds = 0.0  # that this leader took to create its optimizer
         self._alarm, self._due_at = Alarm(context.host), math.inf  # the end of the wait for a candidate
         self._slow_since = self._offered_at = math.inf  # after an offer, a follower may have taken over
@@ -68,9 +71,13 @@ class HandoverCoordinator:
         standby_count = sum(item.report.member.is_standby for item in self._followers.members)
         self._has_replaced_stage |= self._context.is_large and 2 * standby_count > self._context.replica_count
         now, successor = self._context.host.now, self._find_successor()
+        state_seconds = max(weights_bytes / _WEIGHTS_BYTES_PER_SECOND, copy_seconds)
+        self._grace_seconds = self._compute_grace_seconds(state_seconds)
+        if successor and now - self._started_at < self._grace_seconds and self._is_overloaded():
+            successor = None
         self._slow_since = min(self._slow_since, now) if successor else math.inf
         setup_seconds = min(self.setup_seconds, self._context.plan.failure_timeout_seconds)
-        cost_seconds = setup_seconds + max(weights_bytes / _WEIGHTS_BYTES_PER_SECOND, copy_seconds)
+        cost_seconds = setup_seconds + state_seconds
         cost_seconds += self._estimate_further_wait(successor) if successor else 0.0
         self.successor = successor if now - self._slow_since >= cost_seconds - _DETECTION_SECONDS else None
         is_awaited = successor is not None and successor.is_candidate and not self.successor
@@ -87,10 +94,9 @@ class HandoverCoordinator:
 
     def count_overloaded_leaders(self) -> int:
         """Return the successor's `overload_count`."""
-        is_early = self._slow_since - self._started_at < _OVERLOAD_TIMEOUTS * self._context.plan.failure_timeout_seconds
-        own = self._find_own_follower()
-        is_overloaded = is_early and own and not own.is_retired and (own.is_slow or own.is_noisy)
-        return min(self.overload_count + 1, _OVERLOAD_COUNT_MAX) if is_overloaded else 0
+        early_seconds = self._grace_seconds + _OVERLOAD_TIMEOUTS * self._context.plan.failure_timeout_seconds
+        is_early = self._slow_since - self._started_at < early_seconds
+        return min(self.overload_count + 1, _OVERLOAD_COUNT_MAX) if is_early and self._is_overloaded() else 0
 
     def transfer_term(
         self, transfer: Transfer, state: StageState, dump_state: Callable[[], Tensors], save_state: Callable[[], None]
@@ -163,6 +169,17 @@ class HandoverCoordinator:
         is_unfit = own.is_slow or own.is_retired or own.is_noisy or self._context.host.detector.is_input_blocked
         best = self._select_successor() if is_unfit else None
         return best if best and _is_fit(best) and not (best.is_noisy and _is_fit(own)) else None
+
+    def _is_overloaded(self) -> bool:
+        """Return whether this leader is unfit in a way that its role may have caused."""
+        own = self._find_own_follower()
+        return own is not None and not own.is_retired and (own.is_slow or own.is_noisy)
+
+    def _compute_grace_seconds(self, state_seconds: float) -> float:
+        """Loading and committing a large state make any leader slow, however severe that lag seems."""
+        if state_seconds <= _SMALL_STATE_SECONDS or self._context.host.detector.is_input_blocked:
+            return 0.0
+        return state_seconds * (_GRACE_COST_RATIO << self.overload_count)
 
     def _has_severe_lag(self) -> bool:
         return self._context.host.detector.slowdown > _OVERLOAD_SLOWDOWN_MAX

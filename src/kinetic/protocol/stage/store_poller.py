@@ -84,7 +84,8 @@ class StorePoller:
             offsets += range(self._scan_offset, self._scan_offset + _SCANNED_STAGE_COUNT)
             self._scan_offset = (self._scan_offset + _SCANNED_STAGE_COUNT) % plan.stage_count
         stages = {(stage + offset) % plan.stage_count for offset in offsets} - {stage}
-        keys = map(get_commit_record_key, sorted(stages | {0, stage - 1} if stage else stages))
+        # The leader of a sole stage reads its own record, for `_record_contention`.
+        keys = map(get_commit_record_key, sorted(stages | {0, stage - 1} if stage else stages or {0}))
         other_keys = [CONTROL_KEY, POOL_KEY] if plan.is_elastic else [CONTROL_KEY]
         self._host.read_records([*other_keys, *keys], partial(self._handle_records, stages, pinned_cut))
 
