@@ -248,3 +248,7 @@ A model that wrote none of them reviewed the tests that the fixes of bugs 600, 1
 | `test_pytorch_buffers.py` | As strict. The removed test read a field that no longer exists. Its six models are in `test_pass_sequence.py`, where the rarely changing buffer is a counter that starts to change late. |
 | `known_bugs/` | As strict. Each removed case has a passing test, and the open parts of 600, 1065 and 345 keep a strict `xfail`. The new test beside 48 and 352 has its own one-stage `backprop` programs, so it shows nothing about the synthetic rule. |
 | `test_prepare_alignment.py` | **Weaker:** the `xfail` that expected a refusal of a stream cut between packets now asserts that it is accepted. The product is unchanged, and such a file cannot be told from a shorter recording. A later `end` is refused by `read_samples`, not by `read_header`. The cuts inside a packet are unchanged. |
+
+A model that did not write it checked the change to `test_three_hosts_take_turns_with_the_steps_of_a_slow_stage_whose_step_is_one_batch`, which keeps its bound of 0.84 and its count of hosts, and measures 10 and 20 s instead of 3 and 5.
+The old test was wrong, since one step moved its ratio by 0.008 and four consecutive intervals of 5 s give 0.855, 0.839, 0.839 and 0.855, on both sides of the bound.
+The new one is as strict for the lasting rate (0.847, against 0.730 with `_ALTERNATING_COUNT = 1`, which leaves two hosts), and although a loss in the first 5 s alone now weighs a quarter as much, one of 4 steps still fails it.

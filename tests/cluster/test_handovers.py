@@ -6,6 +6,7 @@ import time
 
 from safetensors.numpy import load_file
 
+from tests.cluster.support import slow_processes
 from tests.cluster.test_standbys import create_pytorch_job
 from tests.hooks import handovers
 from tests.promises.jobs import inject_random_fault
@@ -45,4 +46,17 @@ def test_pytorch_buffers_count_each_batch_once_under_continual_handovers(create_
     assert training.wait_for_exit() == 0, training.read_output()
     tensors = load_file(job.final_directory / "model.safetensors")
     assert [tensor for name, tensor in tensors.items() if "tracked" in name] == [600]
+    job.assert_audit_passes()
+
+
+def test_slow_leader_of_a_sole_stage_hands_over(create_job):
+    job = create_job({"model.stages": 1, "cluster.replicas": 3})
+    job.start_training()
+    with job.check_promises():
+        job.wait_for_replicas()
+        job.wait_for_progress()
+        record = job.wait_for_commit_records(lambda records: records[0].commit)[0]
+        with slow_processes([job.run.read_workers()[record.leader.worker_id].pid], 10):
+            job.wait_for_commit_records(lambda records: records[0].handover_count > record.handover_count)
+        job.wait_for_progress()
     job.assert_audit_passes()
