@@ -540,3 +540,37 @@ fed back once at 47 boundaries, across 957 saved direct handovers. 0.06% of the 
 are ancestors of the last ones, and each of the three checkpoints has one cut at all stages. The blocks were not fetched, so only the final ledgers, the manifests and the timeline were checked again afterwards.
 **The run did not test the limits of P3 and P4.** Standbys took over the stage that was cut off for 90 s, whose saves paused for about 4 s, and the chain kept about 90% of its rate. The staleness peaked at 138 steps
 with K = 2,500, and a buffer at 321 MiB of 2.5 GiB. The final checkpoint was evaluated, but the record shows no restore.
+
+## Release 0.4.1: stages of many replicas
+
+A model that wrote none of the changes ran `kinetic worker` processes, each in its own network namespace, and three etcd members on 6 cores of a busy machine, with a failure timeout of 3 or 4 s.
+It recorded every commit record, status reply, checkpoint and audit, and extended an earlier check's checker, which imports nothing of Kinetic. **No run broke P1 to P5**, and each of the 22 audits exited 0.
+
+| Commit | Job | Faults | Handovers | Checkpoints |
+|---|---|---|---|---|
+| c9a4763a | 3 x 8, SOAP, and a restore | 70 | 53 | 17 |
+| c9a4763a | 3 x 8, SOAP, K = 20, from a checkpoint whose ids were shifted so that the ledgers pass 2^20 | 25 | 75 | 4 |
+| c9a4763a | 3 x 8, SOAP, buffers of 1 MiB | 43 | 33 | 4 |
+| c9a4763a | 2 x 10 and 2 spares, width 768, K = 8 | 35 | 19 | 2 |
+| c9a4763a | 2 x 8, a PyTorch model that counts each frame, and a restore | 81 | 8 | 8 |
+| c9a4763a | 3 x 2, SOAP, begun by 0.4.0 and by an earlier build of format 6, then resumed and restored | 56 | 305 | 15 |
+| Both | 2 x 8, `backprop`, with restores and controls | 62 | 95 | 27 |
+| d97c941f | 3 x 8, SOAP | 32 | 106 | 3 |
+
+The 404 faults were 122 duty cycles of SIGSTOP on a whole stage and 66 on leaders or other workers, 66 partitions, 58 kills, 31 pauses, 23 bursts of TCP resets, 18 failing syncs, 18 SIGTERMs and 2 upgrades.
+In stages of 8 or more replicas, 57 faults began during a takeover with at least 3 active standbys, one of which led in 10 cases. Relays were hit only by chance.
+
+| Promise | Check |
+|---|---|
+| P1 | All 5,926 commits are ancestors of the last one, have enough valid copies, and match the ledgers replayed from 44,130 steps. 498 came from a direct handover. The slow average's norm never halved, also across 259 changes of term. |
+| P2 | Each of 99,956 true gradients counts once and has a tag for each stage; 1.1% name rolled-back weights of a later stage. In 2,337 versions the predictor awaits exactly the outstanding rows. |
+| P3 | The staleness recomputed from the tags is within K at each step, and equals K at 38. Both status replies that showed a pause at K named the stage at fault. |
+| P4 | No step record exceeds `buffer_bytes`, which paused a replica in 1,301 reports. Every job advanced after its faults, and each restore completed. |
+| P5 | All 80 checkpoints have one cut. 152 exported stages equal their version files, and 19 restored stages their checkpoints, tensor by tensor. In 6 stages of earlier builds, only head and optimizer tensors were added or converted. |
+
+- With 8 replicas, `backprop` ended 0.017 from a run without faults. That is rounding: two runs without faults differ by 0.014, and with `wire_dtype = "float32"` a run with 15 faults differs by 1.2e-7.
+- A checkpoint of 0.4.0 has the same held-out loss in both releases. Continued for as many steps again, it ends at 1.943, and at 1.940 under 0.4.0.
+- The job of width 768 saved no step of one stage for 72 s, of which 53 had overlapping faults, and then kept handing over for a minute, as in known issue 854. The cores were overloaded, and it was not repeated.
+- One worker logged an unretrieved `ConnectionResetError` of uvloop's TLS handshake as an error, and trained on.
+
+Since 87d14831, heads of two blocks and the slow average need 16 stages, so only the runs at c9a4763a had them. No run had 20 replicas, zones, a fault of etcd or a lost disk.
