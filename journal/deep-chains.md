@@ -22,7 +22,7 @@ These are of `benchmarks.quality.harness`, in one process. M is 48 x 16 with 12,
 |---|---|---|---|---|---|
 | Small teacher | Not run | 0.093, 0.090, 0.089 | 0.081, 0.082, 0.080 | 1.14, 1.10, 1.12 | 0.086 |
 | Pendulum | 0.349 | 0.192, 0.204, 0.192 | 0.120, 0.121, 0.119 | 1.60, 1.69, 1.60 | 0.169 |
-| Depth, held out of the tuning | Not run | 0.241, 0.260, 0.237 | 0.206, 0.195, 0.200 | 1.17, 1.33, 1.18 | |
+| Depth, held out of the tuning | 0.378 | 0.241, 0.260, 0.237 | 0.206, 0.195, 0.200 | 1.17, 1.33, 1.18 | |
 
 | Other runs | Before | Now | BP |
 |---|---|---|---|
