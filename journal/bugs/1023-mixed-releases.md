@@ -6,7 +6,7 @@
 
 **Cause.** The messages had changed, but not `WIRE_VERSION`. And nothing kept two releases from competing for terms through the store.
 
-**Fix.** The wire version is 7. A machine refuses an unfinished job whose record has an earlier format version, and names the upgrade step. `kinetic resume` writes the current version.
+**Fix.** The wire version was raised. A machine refuses an unfinished job whose record has an earlier format version, and names the upgrade step. `kinetic resume` writes the current version.
 
 **Test.** `test_machine_joins_the_job_of_an_earlier_release_only_after_a_resume`.
 
