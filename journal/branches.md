@@ -84,4 +84,4 @@ The announcement adds one message to each other holder of a commit, and a rename
 after the 14.8 ms of a 1 MiB version, as medians of 100. The effect on a job's throughput was not measured.
 
 From a stage's 16th branch on, a disk with its files makes two more reads of the store after each new branch, and rewrites its `roster` file; one of them also writes the log, of at most 70 KB.
-A disk that returns after 4,096 branches warns without a proof, and so does one that is 32 behind if the log has a gap: the store was emptied and no disk in its recovery had the log ([bug 1170](bugs/1170-late-disk-warns-after-empty-store.md)), or 32 branches began between two checks.
+A disk that returns after 4,096 branches warns without a proof ([bug 1190](bugs/1190-long-absence-warns.md)), and so does one that is 32 behind if the log has a gap: the store was emptied and no disk in its recovery had the log ([bug 1170](bugs/1170-late-disk-warns-after-empty-store.md)), or 32 branches began between two checks.

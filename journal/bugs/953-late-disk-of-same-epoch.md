@@ -21,5 +21,6 @@ In the case that found the bug, with real workers, `audit` now names the acknowl
 
 **Cost.** Terms have 32 bits. After about 830 such recoveries half of them are used, and no further recovery skips any.
 
-**Still open.** Two restores of one backup see the same disks, and so choose the same epoch (`tests/known_bugs/test_recovery_limits.py`). A random epoch would separate their ids but not order
+**Still open.** Two restores of one backup see the same disks, and so choose the same epoch. So does a restore whose lost history has skipped epochs for another reason since the backup:
+one copied data directory, or an accepted loss. `tests/known_bugs/test_recovery_limits.py` has all three cases. A random epoch would separate their ids but not order
 them. One from the wall clock would order them, but there are only 429,000 epochs, which is 298 days in minutes. Neither was built.

@@ -4,6 +4,8 @@ import shutil
 
 import pytest
 
+from kinetic.job.recovery import rollback
+from kinetic.protocol import lineage
 from tests.known_bugs.support import PromiseError, check_promise
 from tests.simulation.copies import destroy_disks
 from tests.simulation.departures import remove_machines
@@ -15,7 +17,13 @@ from tests.simulation.scenario import create_cluster
 from tests.simulation.test_rollbacks import resume_on_a_memory_snapshot, start_machines, start_stage
 from tests.simulation.test_store_recovery import list_holders, read_risks, stop_machines
 from tests.unit.test_directory_recovery import RunDirectory, check_returned_disk
-from tests.unit.test_missed_versions import fork_history, restore_backup_without_one_disk, write_blocks
+from tests.unit.test_missed_versions import (
+    fork_history,
+    restore_backup_without_one_disk,
+    start_branches,
+    write_blocks,
+    write_branch,
+)
 
 
 @pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 720: a short pause is no gap")
@@ -123,3 +131,29 @@ def test_second_restore_of_a_backup_shares_no_commit_id_with_the_first(tmp_path)
 
     lost, saved = restore_backup_without_one_disk(run := RunDirectory(tmp_path), restore_all_disks)
     check_promise(lost.id < saved.id, f"the lost commit is {lost.id}, and the job's is {saved.id}")
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 953: the lost history has skipped as many epochs")
+@pytest.mark.parametrize("accepts_loss", [False, True], ids=["copied_directory", "accepted_loss"])
+def test_restore_shares_no_commit_id_with_a_history_that_has_skipped_epochs(tmp_path, accepts_loss):
+    def recover_with_skipped_epochs():
+        if accepts_loss:
+            for name in "abd":
+                shutil.rmtree(run.get_directory(name))
+        else:
+            directory = run.get_directory("a")
+            shutil.copytree(directory.rename(run.path / "original"), directory)
+        assert run.recover(accepts_loss=accepts_loss).is_recovered
+
+    lost, saved = restore_backup_without_one_disk(run := RunDirectory(tmp_path), recover_with_skipped_epochs)
+    check_promise(lost.id < saved.id, f"the lost commit is {lost.id}, and the job's is {saved.id}")
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 1190: ancestors precede the branch log")
+def test_disk_reports_no_ancestor_after_more_branches_than_the_log_has(tmp_path, monkeypatch):
+    for module in (lineage, rollback):
+        monkeypatch.setattr(module, "LOGGED_BRANCH_COUNT", 2 * lineage.BRANCH_COUNT)
+    commit = write_branch(run := RunDirectory(tmp_path), None, 1, [10, 20], "abc")[-1]
+    start_branches(run, commit, 3 * lineage.BRANCH_COUNT)
+    warning, _ = check_returned_disk(run, "c")
+    check_promise(warning is None, f"the disk warns: {warning}")
