@@ -1,6 +1,6 @@
 # What the fixes of 0.4.1 cost
 
-Commit 4bdc8e94 alternated with de1dd7b2 on 32 quiet cores, three times each. [performance.md](../docs/performance.md#current-figures) has the dense chain's times.
+Commit 4bdc8e94 alternated with de1dd7b2 on 32 quiet cores, three times each. With seeds 21 to 23, the dense chain reached 0.23 in 20.3, 20.2 and 20.4 s without lag (0.4.0: 21.5, 20.0, 20.7), and in 24.7, 24.8 and 24.4 s under moving lag (0.4.0: never).
 
 | Job | 0.4.0 | With the fixes |
 |---|---|---|

@@ -49,7 +49,8 @@ These are of `benchmarks.quality.harness`, in one process. M is 48 x 16 with 12,
 | The second half 100 steps late, with interim gradients; before the change | 0.104; 0.120 |
 
 So the product of rate, weight decay and step count should be near 10: it was 3 and 22 in the two worst rows. A lower rate costs nothing, and passes each loss earlier.
-`large_job.toml` therefore has 0.001 and 0.25. **That is an extrapolation** to 4 times the width and 20 times the rows, with a predicted loss of 0.035 to 0.055.
+For 2 billion frames that suggests 0.001 and 0.25. **That is an extrapolation** to 4 times the width and 20 times the rows, with a predicted loss of 0.035 to 0.055.
+`large_job.toml` has 1 billion frames with 0.0015 and 0.3, for which the prediction was 0.053. [That run](time-48-stages.md) ended at 0.042.
 
 **Cost.** By count, at width 64 the passes have 23% more arithmetic, and the weights, update sums and SOAP step are 30% larger. In one process, the runs took 16 to 29% more processor time.
 With an exponent of 0.3 in frames, that time would buy 4 to 7% of loss. The large job's batches would have exceeded the limit of a brief pass and moved to a thread, so that limit rose by a third.

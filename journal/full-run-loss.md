@@ -1,7 +1,7 @@
 # The loss of the 48 x 20 run
 
 **Problem.** 48 x 20 machines should end 2 billion teacher frames, in about 1,000 s, below what one process reaches in ten times that. The job is 25 core-hours
-or more, so [its settings](../benchmarks/multi_machine/large_job.toml) come from smaller runs. It [ran at 48 x 10](#the-run), with a rate of 0.002 and a weight decay of 0.1.
+or more, so its settings come from smaller runs. It [ran at 48 x 10](#the-run), with a rate of 0.002 and a weight decay of 0.1.
 [deep-chains.md](deep-chains.md) has the later changes.
 
 ## The baseline
