@@ -12,7 +12,11 @@ Only a chain of 48 stages with 10 replicas or more can then show the third, once
 
 3. Where does the main job's time go, and in how many machine-seconds does it reach the loss of 0.072?
 
-[time-48-stages.md](time-48-stages.md) answers the third.
+[time-48-stages.md](time-48-stages.md) answers the third. These remained afterwards, and need the same 120 machines:
+
+4. Is the lag-free rate of 6 x 20 below 0.4.0's once the start is over, and if so since which change?
+5. Do stages of width 768 still hand over in a loop after lag (bug 854)?
+6. With a three-member etcd, do saves resume within 10 s under partial partitions and packet loss, and does an independent check of the record pass?
 
 ## The model
 
