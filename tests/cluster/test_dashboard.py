@@ -7,6 +7,7 @@ import signal
 import pytest
 
 from kinetic import api
+from kinetic.monitor.outputs.log import LOG_NAME, LogReader
 from tests.browser import open_page
 from tests.cluster.support import THROTTLED, slow_processes, stop_processes, wait_until
 from tests.etcd import EtcdCluster
@@ -130,3 +131,25 @@ def test_stop_resume_and_requested_checkpoint_leave_events(create_job, page):
         loss = api.evaluate_checkpoint(job.export_checkpoint("requested"))["loss"]
         wait_for_event(page, "Checkpoint requested")
         page.wait_for_selector(f"#checkpoints tr:has-text('requested'):has-text('{loss:.3f}')")
+
+
+def test_killed_launcher_stays_listed_after_a_resume_and_a_stop_is_no_death(create_job, page):
+    """Bug 883."""
+    job = create_job({"cluster.replicas": 1} | THROTTLED)
+    for count, signal_number in enumerate((signal.SIGKILL, signal.SIGINT, signal.SIGINT), 1):
+        training = job.start_training()
+        job.wait_for_progress()
+        wait_until(lambda count=count: count_logged_starts(job) >= count, job.describe_state)
+        os.killpg(training.process.pid, signal_number)
+        training.wait_for_exit()
+        training.kill_group()
+    with api.serve_dashboard(job.run_directory) as url:
+        page.goto(url)
+        wait_for_event(page, "Run dead: the launcher has exited")
+        states = re.findall(r"Run (dead|resumed|stopped)", page.inner_text("#events"))
+    assert states[::-1] == ["dead", "resumed", "stopped", "resumed", "stopped"]
+
+
+def count_logged_starts(job):
+    messages = [entry.message or "" for entry in LogReader(job.run_directory / LOG_NAME, None).read_new_entries()]
+    return ("Run started" in messages) + sum(message.startswith("Run resumed") for message in messages)

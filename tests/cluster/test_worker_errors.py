@@ -1,9 +1,13 @@
 """An error ends only the worker that had it, unless it repeats on another machine."""
 
+import os
+import signal
+
 import pytest
 
 from kinetic import api
-from tests.cluster.support import THROTTLED, wait_until
+from kinetic.job import error_reports
+from tests.cluster.support import THROTTLED, stop_processes, wait_until
 from tests.cluster.test_user_code_faults import create_factory_job
 
 # Raises the exception in the file `fault-MACHINE` while that exists. The default name is `local`.
@@ -79,3 +83,30 @@ def test_bug_in_a_sole_replica_fails_the_job_although_another_machine_runs(creat
     set_fault(job, "local", "ValueError('a bug')")
     assert [machine.wait_for_exit() for machine in machines] == [1, 1]
     assert "ValueError: a bug" in job.run.read_control().failure
+
+
+def test_cluster_that_waits_for_its_data_is_stalled_until_its_workers_are_gone(
+    create_job, cluster_settings, monkeypatch
+):
+    """Bug 1084. No worker can build its stage, so none sends heartbeats."""
+    settings = cluster_settings | {"model.stages": 2, "cluster.replicas": 1, "cluster.durable_copies": 2}
+    job = create_faulty_job(create_job, settings)
+    machines = [job.start_worker(name) for name in ("first", "second")]
+    job.wait_for_progress()
+    pids = [worker.pid for worker in job.run.read_workers().values()]
+    with stop_processes(pids):
+        set_fault(job, "local", "ConnectionRefusedError('the server is down')")
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+
+    def get_silent_status():
+        status = api.get_status(job.location)
+        is_silent = all(stage.state in ("unresponsive", "dead") for stage in status.stages)
+        return is_silent and "the server is down" in status.reason and status
+
+    assert wait_until(get_silent_status, job.describe_state).state == "stalled"
+    monkeypatch.setattr(error_reports, "_RECENT_TIMEOUTS", 0)  # as during an attempt that takes minutes
+    wait_until(lambda: (status := get_silent_status()) and status.state == "stalled", job.describe_state)
+    for machine in machines:
+        machine.kill_group()
+    assert api.get_status(job.location).state == "dead"

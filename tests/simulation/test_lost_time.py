@@ -105,3 +105,44 @@ def test_mild_contention_is_charged_to_its_machine():
     assert [(cause.stage, cause.lag_seconds) for cause in job.get_lost_time().stages] == [
         (1, pytest.approx(job.get_true_loss(), rel=0.15))
     ]
+
+
+@pytest.mark.parametrize("has_standbys", [False, True])
+def test_overlapping_failures_after_lag_are_charged_once(has_standbys):
+    """Bug 881. Two stages are frozen together, with the workers of their standbys."""
+    shape = {"stage_count": 4, "replica_count": 1, "pass_seconds": 0.02, "outruns_slower_stages": False}
+    cluster = start_cluster(**shape, has_standbys=has_standbys)
+    usual_rate = measure_goodput(cluster, 8)
+    scale_slowdown(cluster, 1, 4)
+    goodput = measure_goodput(cluster, 20)
+    scale_slowdown(cluster, 1, 1 / 4)
+    lag_seconds = 30 - (20 * goodput + 10 * measure_goodput(cluster, 10)) / usual_rate
+    for machine in cluster.get_machines(2) + cluster.get_machines(3):
+        machine.process.pause_for(10)
+    failure_seconds = 20 * (1 - measure_goodput(cluster, 20) / usual_rate)
+    lost = compute_lost_time(cluster.plan, cluster.commit_records)
+    assert (lost.lag_seconds, lost.failure_seconds) == pytest.approx((lag_seconds, failure_seconds), abs=1)
+    assert {cause.stage for cause in lost.stages if cause.failure_seconds > 1} == {2, 3}
+
+
+def test_failures_after_lag_are_charged_no_more_than_their_duration():
+    """Bug 881."""
+    job = Job(1, outruns_slower_stages=False)
+    scale_slowdown(job.cluster, 1, 5)
+    job.run_for(20)
+    scale_slowdown(job.cluster, 1, 1 / 5)
+    for stages in ([2], [0, 1]):
+        for stage in stages:
+            job.cluster.get_leader(stage).process.pause_for(10)
+        job.run_for(20)
+    assert 19 < job.get_lost_time().failure_seconds < 22
+
+
+def test_wait_for_a_frozen_stage_is_not_charged_to_lag_that_follows_it():
+    """Bug 881."""
+    job = Job(1, outruns_slower_stages=False)
+    job.cluster.get_leader(1).process.pause_for(20)
+    job.run_for(15)
+    scale_slowdown(job.cluster, 2, 4)
+    job.run_for(10)
+    assert sum(charge.seconds for charge in job.cluster.commit_records[2].time_account.charges) < 8

@@ -3,6 +3,8 @@
 import re
 import shutil
 import time
+from contextlib import ExitStack
+from types import SimpleNamespace
 from urllib.parse import urlsplit
 
 import pytest
@@ -431,3 +433,41 @@ def test_all_text_has_a_contrast_of_at_least_4_5(run, url, page, color_scheme):
     page.route("**/snapshot.json", lambda route: route.abort())
     page.wait_for_selector("#state:text-is('unknown')")
     assert [item for item in page.evaluate(CONTRAST_SCRIPT) if item[0] < 4.5] == []
+
+
+def test_top_of_the_page_warns_while_standbys_replace_a_stage(run, url, page):
+    """Bug 880."""
+    run.activate_standby(3, 1)
+    run.change_commit_record(1, replicas=run.get_reports(1)[2:])
+    page.goto(url)
+    page.wait_for_selector("#state[data-state=warning]:text-is('running · 2 missing replicas')")
+    assert page.inner_text("#summary [data-state=missing]") == "Stage 1: 2 missing replicas"
+    assert "Stage 1" in page.inner_text("#figures div:has(dt:text-is('Bottleneck'))")
+
+
+def test_handover_is_not_drawn_as_a_fault_and_the_banner_stays_in_view(run, page):
+    """Bug 884."""
+    page.set_viewport_size({"width": 1280, "height": 400})
+    run.change_commit_record(1, pause_reason="the leader is handing over")
+    with api.serve_dashboard(run.directory) as url:
+        page.goto(url)
+        page.wait_for_selector("#heat-map [data-stage='1'][data-state=handover]")
+    page.wait_for_selector("#error:has-text('server does not answer')")
+    page.evaluate("scrollTo(0, document.body.scrollHeight)")
+    assert page.evaluate("scrollY") > 400 and 0 <= page.locator("#error").bounding_box()["y"] < 400
+
+
+def test_events_during_a_gap_in_the_sampling_come_from_the_log_once(run, monkeypatch):
+    """Bug 883. The dashboard is suspended during one outage and the start of another."""
+    clock = SimpleNamespace(seconds=START_TIME, time=lambda: clock.seconds)
+    monkeypatch.setattr(dashboard, "time", clock)
+    messages = ["Stage 1 unresponsive", "Stage 1 running", "Stage 2 paused: too few disks"]
+    with Run(run.directory) as client, ExitStack() as opened_runs:
+        sampler = dashboard.Sampler(client, run.directory)
+        entries = [create_logged_entry(index, "transition", message=text) for index, text in enumerate(messages)]
+        append_entries(run.directory / LOG_NAME, [*entries, create_logged_entry(3, "training")])
+        run.change_commit_record(2, pause_reason="too few disks")
+        for seconds in [60, *[1] * 9]:
+            clock.seconds += seconds
+            sampler._update_snapshot(opened_runs)
+    assert [entry.message for entry in sampler.snapshot.events] == messages

@@ -9,6 +9,8 @@ import pytest
 
 from kinetic import api
 from kinetic.job.run import Run
+from kinetic.monitor.outputs import log
+from kinetic.monitor.outputs.progress import describe_progress
 from kinetic.monitor.outputs.reasons import list_reasons
 from kinetic.monitor.outputs.transitions import TransitionDetector, is_detectable
 from kinetic.monitor.status import observer
@@ -34,6 +36,7 @@ class Watcher:
             self.status = self._observer.read_status()
             entries += self._detector.detect_transitions(self.status)
         assert all(map(is_detectable, entries))
+        self.entries = entries
         return [entry.message for entry in entries]
 
 
@@ -246,3 +249,25 @@ def test_loss_above_its_best_is_a_warning_and_an_event(run, watcher):
     text = "The training loss has stayed at 2.14, clearly above its best of 1.58."
     assert watcher.read_events(2) == [f"Run degraded. {text}"]
     assert f"Warning: {text}" in render_text(watcher.status, 120)
+
+
+def test_handover_is_no_event_and_no_pause(run, watcher):
+    """Bug 884."""
+    run.change_commit_record(1, pause_reason="the leader is handing over")
+    run.change_commit_record(0, step=190)
+    assert watcher.read_events(3) == []
+    assert [state for state, _ in list_reasons(watcher.status)] == ["handover"]
+    assert "paused" not in render_text(watcher.status, 120).partition("trust")[2].splitlines()[2]
+    assert "paused" not in describe_progress(watcher.status, 0)
+    assert "Stage 1 paused: the leader is handing over" in watcher.read_events(10)
+
+
+def test_end_of_a_pause_is_dated_by_its_first_read(run, watcher, monkeypatch):
+    """Bug 884."""
+    monkeypatch.setattr(log, "time", SimpleNamespace(time=lambda: watcher.seconds))
+    run.change_commit_record(0, step=190)
+    watcher.read_events(3)
+    run.change_commit_record(0, step=100)
+    ended_at = watcher.seconds + 1
+    watcher.read_events(40)
+    assert [entry.time for entry in watcher.entries if entry.message == "Stage 0 running"] == [ended_at]

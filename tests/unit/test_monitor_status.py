@@ -21,7 +21,7 @@ from kinetic.monitor.status import observer as observer_module
 from kinetic.monitor.status.meters import compute_percentile
 from kinetic.monitor.status.observer import Observer
 from kinetic.protocol.ledger import encode_ids
-from kinetic.protocol.records import CONTROL_KEY, Control, WorkerRecord
+from kinetic.protocol.records import CONTROL_KEY, Control, ProcessLoad, WorkerRecord
 from tests.monitor_support import BUFFER_BYTES, SyntheticRun, create_plan
 
 
@@ -69,7 +69,7 @@ def test_staleness_pause_names_the_limit_and_the_stage_that_is_cut_off(run):
     run.change_replicas(1, downstream_silence_seconds=20.0)
     run.change_replicas(2, downstream_silence_seconds=20.0)
     status = read_status(run)
-    assert [stage.state for stage in status.stages] == ["paused", "paused", "unresponsive", "running"]
+    assert [stage.state for stage in status.stages] == ["paused", "paused", "unresponsive", "waiting"]
     first = status.stages[0]
     assert (first.limit, first.staleness_steps, first.stage_at_fault) == ("limits.max_staleness_steps", 100, 2)
     assert first.reason == "staleness is 100 steps, max_staleness_steps=100; stage 2 does not answer"
@@ -415,3 +415,39 @@ def test_full_replica_without_a_share_does_not_pause_its_stage(run):
     run.change_replicas(0, [1], pause="buffer")
     run.change_commit_record(0, shares=(1.0, 0.0))
     assert read_status(run).stages[0].state == "running"
+
+
+def test_bottleneck_is_the_slow_stage_and_not_the_one_that_lends_a_standby(run):
+    """Bug 880."""
+    for stage, utilization in enumerate((0.5, 0.6, 0.5, 0.95)):
+        run.change_replicas(stage, load=ProcessLoad(utilization=utilization), pass_share=0.5)
+    run.change_replicas(1, slowdown=4.0)
+    run.change_commit_record(1, is_lagging=True)
+    run.activate_standby(3, 1)
+    assert read_status(run).bottleneck_stage == 1
+
+
+@pytest.mark.parametrize(("backlog_stage", "expected_stage"), [(3, 1), (2, 2)])
+def test_backlog_counts_against_a_stage_with_a_standby_only_if_it_is_the_lenders(run, backlog_stage, expected_stage):
+    """Bug 880."""
+    run.activate_standby(3, 1)
+    run.change_replicas(backlog_stage, inbox_batches=70)
+    assert read_status(run).bottleneck_stage == expected_stage
+
+
+def test_stages_without_input_name_the_stage_that_is_cut_off(run):
+    """Bug 1066."""
+    run.change_replicas(0, pause="buffer", buffer_bytes=BUFFER_BYTES)
+    run.change_replicas(1, downstream_silence_seconds=20.0)
+    status = read_status(run)
+    assert [stage.state for stage in status.stages] == ["paused", "waiting", "unresponsive", "waiting"]
+    assert (status.stages[1].limit, status.stages[1].stage_at_fault) == ("input", 2)
+    assert "Stages 1, 3 waiting: no input arrives; stage 2 does not answer" in render_text(status, 120)
+    run.change_replicas(3, inbox_batches=1)
+    assert read_status(run).stages[3].state == "running"
+
+
+def test_standbys_do_not_count_as_replicas_that_are_up(run):
+    """Bug 885."""
+    run.activate_standby(3, 1)
+    assert [line.split()[-1] for line in render_text(read_status(run), 120).splitlines()[-4:]] == ["2/2"] * 4

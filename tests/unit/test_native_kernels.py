@@ -308,7 +308,10 @@ def test_a_first_use_compiles_without_importing_numba(tmp_path):
         "print(native.sum_squares(numpy.ones(3, numpy.float32)), 'numba' in sys.modules)"
     )
     environment = os.environ | {"XDG_CACHE_HOME": str(tmp_path), "NUMBA_DISABLE_JIT": "1"}
-    assert subprocess.check_output([sys.executable, "-c", script], env=environment).split() == [b"3.0", b"False"]
+    for expected_notice_count in (1, 0):  # bug 885
+        result = subprocess.run([sys.executable, "-c", script], env=environment, capture_output=True, check=True)
+        assert result.stdout.split() == [b"3.0", b"False"]
+        assert result.stderr.count(b"Compiling the kernels") == expected_notice_count
     assert len(list(tmp_path.glob("kinetic/*.bin"))) == 1
 
 

@@ -12,6 +12,7 @@ _KEY = "errors"
 _REPORT_COUNT_MAX = 32
 _EXPIRY_TIMEOUTS = 400  # as long as a restarted worker may take to build its stage
 _REFRESH_TIMEOUTS = 4  # the period at which all the workers that wait for one outage write one report
+_RECENT_TIMEOUTS = 3 * _REFRESH_TIMEOUTS
 
 
 class ErrorReport(Struct, frozen=True):
@@ -46,8 +47,16 @@ def add_error_report(store: Store, job: Job, report: ErrorReport, *, is_outage: 
             return {item.host for item in matches}
 
 
+def read_last_error(store: Store, job: Job) -> ErrorReport | None:
+    return next(reversed(_read_reports(store, job)[0]), None)
+
+
+def is_recent_error(job: Job, report: ErrorReport) -> bool:
+    """Return whether a worker that still retries need not have replaced `report` yet."""
+    return time.time() - report.reported_at < _RECENT_TIMEOUTS * job.plan.failure_timeout_seconds
+
+
 def describe_last_error(store: Store, job: Job) -> str | None:
-    if not (reports := _read_reports(store, job)[0]):
+    if not (report := read_last_error(store, job)):
         return None
-    report = reports[-1]
     return f"{max(0, time.time() - report.reported_at):.0f} s ago on {report.host}, {report.summary}"

@@ -102,6 +102,7 @@ def _read_cache_file(name: str, open_file: Callable[[str, int], int]) -> bytes:
 
 
 def _run_compiler() -> bytes:
+    print("Compiling the kernels for this processor, which can take a minute. Later runs reuse them.", file=sys.stderr)
     # Numba's variables could disable compilation or select another processor than the one in the cache key.
     environment = {name: value for name, value in os.environ.items() if not name.startswith("NUMBA_")}
     environment["PYTHONPATH"] = os.pathsep.join(sys.path)

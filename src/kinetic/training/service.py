@@ -23,7 +23,7 @@ from kinetic.learning.predictions import PredictionSummary
 from kinetic.monitor.outputs.checkpoint_list import REQUESTED_LABEL, list_checkpoints
 from kinetic.monitor.outputs.log import LOG_NAME, Entry, EntryType, LogReader, create_entry, create_training_entry
 from kinetic.monitor.outputs.publisher import Publisher
-from kinetic.monitor.outputs.transitions import TransitionDetector, describe_resume
+from kinetic.monitor.outputs.transitions import TransitionDetector, describe_resume, find_unlogged_death
 from kinetic.monitor.status.observer import Observer
 from kinetic.monitor.units import format_metrics
 from kinetic.storage.checkpoint_format import Checkpoint
@@ -80,8 +80,7 @@ class MonitorService:
         self.status = self._observer.read_status()
         self._initial_saved_count = self.status.saved_microbatches
         self._add_entry("transition", describe_disk_use(run.job, config, output_directory))
-        if self.status.resume_count and self.status.state == "starting":
-            self._add_entry("transition", describe_resume(self.status))
+        self._log_start()
         self.rename_superseded_result()
         # Separate threads, so that a slow evaluation never delays a checkpoint.
         self._threads = [
@@ -111,6 +110,17 @@ class MonitorService:
             self._publisher.publish_entries(self.status, entries)
         if self._run.access.run_directory and self.status.state not in ("complete", "failed", "stopped"):
             self._publisher.write_entries(self.status, [create_entry(self.status, "transition", message="Run stopped")])
+
+    def _log_start(self) -> None:
+        """The workers of a run directory may have passed the state `starting` before the first read."""
+        status, is_local = self.status, bool(self._run.access.run_directory)
+        has_started = is_local and status.is_training
+        if status.resume_count and (has_started or status.state == "starting"):
+            if is_local and (death := find_unlogged_death(self._publisher.read_entries(status.run_id))):
+                self._publisher.write_entries(status, [death])
+            self._add_entry("transition", describe_resume(status))
+        elif has_started:
+            self._add_entry("transition", "Run started")
 
     def poll_run(self, *, is_final: bool = False) -> None:
         """Raise `ConfigError` if the evaluation does not return `monitor.best_metric`."""

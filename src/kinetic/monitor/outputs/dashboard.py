@@ -1,6 +1,7 @@
 """A read-only web page and a Prometheus endpoint. One thread reads the store; requests see only its snapshots."""
 
 import ipaddress
+import math
 import socket
 import threading
 import time
@@ -36,6 +37,9 @@ from kinetic.monitor.status.summary import describe_gradient_delay, describe_los
 from kinetic.network.addresses import format_address
 
 _SAMPLE_SECONDS = 1.0
+_GAP_SECONDS = 4.0  # between two samples; a longer gap can hide a transition
+# After a gap, the detector takes this long to confirm the present states, and the log's writer to confirm them all.
+_DETECTOR_DELAY_READ_COUNT, _LOG_DELAY_READ_COUNT = 3, 5
 _CURVE_POINTS_MAX = 1000
 _EVENT_COUNT_MAX = 200
 _SAMPLE_EVALUATION_PREFIX = "After "  # These frequent entries are shown only in the chart.
@@ -99,6 +103,7 @@ class Sampler:
         self._routine_events: deque[Entry] = deque(maxlen=_EVENT_COUNT_MAX)  # apart, so that they displace no other
         self._requested: deque[CheckpointSummary] = deque(maxlen=_EVENT_COUNT_MAX)
         self._add_entries(self._reader.read_new_entries() if self._reader else [])
+        self._sampled_at, self._reads_since_gap = time.time(), math.inf
         return self._create_snapshot()
 
     def _update_snapshot(self, opened_runs: ExitStack) -> None:
@@ -124,11 +129,7 @@ class Sampler:
 
     def _create_snapshot(self) -> Snapshot:
         status = self._observer.read_status()
-        # The log supplies the past and what only its writer knows. The rest is sampled here, with or without a log.
-        logged = self._reader.read_new_entries() if self._reader else []
-        transitions = self._detector.detect_transitions(status)
-        self._add_entries([entry for entry in logged if entry.type != "training" and not is_detectable(entry)])
-        self._add_entries(transitions)
+        self._add_entries(self._read_entries(status))
         if status.is_training:
             self._add_entries([create_training_entry(status)])
         training, held_out = (list(curve.points) for curve in self._curves.values())
@@ -149,6 +150,22 @@ class Sampler:
             checkpoints=self._list_checkpoints(self._log_directory) if self._log_directory else None,
             pending_checkpoint=name_stages(pending_stages).lower() if pending_stages else None,
         )
+
+    def _read_entries(self, status: RunStatus) -> list[Entry]:
+        """The log supplies the past, gaps in the sampling, and what only its writer knows. The rest is detected."""
+        logged = self._reader.read_new_entries() if self._reader else []
+        detected = self._detector.detect_transitions(status)
+        previous_at, self._sampled_at = self._sampled_at, time.time()  # the monotonic clock stops in a system suspend
+        self._reads_since_gap += 1
+        if self._sampled_at - previous_at > _GAP_SECONDS and any(entry.type == "training" for entry in logged):
+            self._reads_since_gap = 0
+        if self._reads_since_gap < _DETECTOR_DELAY_READ_COUNT and status.state != "dead":  # which no writer can log
+            detected = []
+        if self._reads_since_gap > 0:
+            logged = [entry for entry in logged if entry.type != "training"]
+        if self._reads_since_gap >= _LOG_DELAY_READ_COUNT:
+            logged = [entry for entry in logged if not is_detectable(entry)]
+        return logged + detected
 
     def _list_checkpoints(self, log_directory: Path) -> list[CheckpointSummary]:
         summaries = [*list_checkpoints(log_directory / CHECKPOINTS_NAME), *self._requested]

@@ -15,6 +15,7 @@ from kinetic.job.run import Run
 from kinetic.job.user_process import call_user_code
 from kinetic.monitor.audit.footprint import Footprint, measure_footprints
 from kinetic.monitor.outputs.log import Entry
+from kinetic.monitor.outputs.reasons import awaits_handover
 from kinetic.monitor.status.schema import RunStatus
 from kinetic.monitor.status.summary import describe_lost_time
 from kinetic.monitor.units import format_bytes, format_duration
@@ -62,7 +63,7 @@ def describe_progress(status: RunStatus, elapsed_seconds: float) -> str:
     if status.remaining_seconds:
         parts.append(f"{format_duration(status.remaining_seconds)} left")
     for state in ("paused", "unresponsive"):
-        if count := sum(stage.state == state for stage in status.stages):
+        if count := sum(stage.state == state and not awaits_handover(status, stage) for stage in status.stages):
             parts.append(f"{count} {state}")
     return "  ".join(parts)
 
@@ -102,7 +103,8 @@ class ProgressDisplay:
         now, self._lost_time = time.monotonic(), describe_lost_time(status)
         for entry in entries:
             if entry.message and entry.message not in ("Run started", "Run complete"):
-                self._print_line(f"{format_duration(now - self._started_at)} {entry.message}")
+                seconds = max(0.0, now - self._started_at - (time.time() - entry.time))
+                self._print_line(f"{format_duration(seconds)} {entry.message}")
         line = describe_progress(status, now - self._started_at)
         if self._console.is_interactive:
             bar_width = min(30, self._console.width - len(line) - 1)

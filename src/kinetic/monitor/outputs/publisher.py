@@ -44,6 +44,13 @@ class Publisher:
         entries = entries + [error for entry in entries for error in self._call_callbacks(status, entry)]
         self._on_update(status, entries + self.write_entries(status, entries))
 
+    def read_entries(self, run_id: str) -> list[Entry]:
+        """Return the run's logged entries, or none if the log is unreadable. The next write reports that."""
+        try:
+            return LogReader(self._log_path, run_id).read_new_entries()
+        except OSError:
+            return []
+
     def write_entries(self, status: RunStatus, entries: list[Entry]) -> list[Entry]:
         """Write to the files only, and return any new error."""
         if not entries:

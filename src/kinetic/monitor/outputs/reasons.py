@@ -44,18 +44,22 @@ def name_replica(replica: ReplicaStatus) -> str:
 
 def list_reasons(status: RunStatus) -> list[tuple[str, str]]:
     """Return a state and a line for each thing that holds the run back. Causes come before their effects."""
-    groups = sorted(describe_stages(status.stages), key=lambda group: group[1].stage_at_fault != group[1].stage)
+    stages = [stage for stage in status.stages if not awaits_handover(status, stage)]
+    groups = sorted(describe_stages(stages), key=lambda group: group[1].stage_at_fault != group[1].stage)
     reasons = [
         (str(stage.state), describe_state(name, stage))
         for name, stage in groups
         if stage.reason and stage.state not in ("running", "waiting")
     ]
+    if handovers := [stage.stage for stage in status.stages if stage.is_handing_over]:
+        reasons.append(("handover", f"{name_stages(handovers)}: the leader hands over to another replica"))
     if status.copy_warning not in (None, status.reason):
         reasons.append(("missing", str(status.copy_warning)))
     for is_shedding in (True, False):
         if lagging := [stage for stage in status.stages if is_slow(stage) and stage.is_shedding == is_shedding]:
             reasons.append(("lagging", describe_lag(lagging)))
-    if status.is_training and (incomplete := [stage for stage in status.stages if stage.missing_replica_count]):
+    incomplete = [stage for stage in status.stages if stage.missing_replica_count and not stage.is_handing_over]
+    if status.is_training and incomplete:
         count = sum(stage.missing_replica_count for stage in incomplete)
         name = name_stages(stage.stage for stage in incomplete)
         reasons.append(("missing", f"{name}: {count:,} missing {'replica' if count == 1 else 'replicas'}"))
@@ -78,6 +82,11 @@ def list_reasons(status: RunStatus) -> list[tuple[str, str]]:
     reasons += [("waiting", describe_state(name, stage)) for name, stage in groups if stage.state == "waiting"]
     reasons += [("running", f"Stage {stage.stage}: {stage.notice}") for stage in status.stages if stage.notice]
     return reasons
+
+
+def awaits_handover(status: RunStatus, stage: StageStatus) -> bool:
+    """Return whether only a handover, its own or another stage's, holds the stage up. That is no fault."""
+    return stage.stage_at_fault is not None and status.stages[stage.stage_at_fault].is_handing_over
 
 
 def describe_state(name: str, stage: StageStatus) -> str:

@@ -14,7 +14,8 @@ from kinetic.monitor.status.summary import describe_loss, describe_lost_time
 from kinetic.monitor.units import format_bytes, format_duration
 from kinetic.text import escape_text
 
-_STATE_STYLES = {"running": "green", "complete": "green", "waiting": "green", "starting": "cyan", "standby": "cyan"}
+_STATE_STYLES = {"running": "green", "complete": "green", "waiting": "green"}
+_STATE_STYLES |= dict.fromkeys(("starting", "standby", "handover"), "cyan")
 _STATE_STYLES |= dict.fromkeys(
     ("paused", "stopped", "slow", "stranded", "missing", "overdue", "lagging", "shedding", "backlog"), "yellow"
 )
@@ -152,9 +153,11 @@ def _create_table(status: RunStatus, stages: Sequence[StageStatus]) -> Table:
         table.add_column(name, justify="left" if name == "state" else "right", no_wrap=True)
     for stage in stages:
         state: str = stage.state
-        if state in ("running", "waiting") and stage.is_lagging:
+        if stage.is_handing_over:
+            state = "handover"
+        elif state in ("running", "waiting") and stage.is_lagging:
             state = "shedding" if stage.is_shedding else "lagging"
-        listed_count = len(stage.replicas) + stage.missing_replica_count
+        own_count = sum(not replica.is_standby for replica in stage.replicas)
         table.add_row(
             str(stage.stage),
             Text(state, _get_style(state)),
@@ -165,7 +168,7 @@ def _create_table(status: RunStatus, stages: Sequence[StageStatus]) -> Table:
             str(stage.waiting_batches),
             f"{stage.utilization:.0%}",
             f"{stage.metrics['trust']:.2f}" if "trust" in stage.metrics else "-",
-            f"{len(stage.replicas)}/{max(stage.expected_replica_count, listed_count)}",
+            f"{own_count}/{max(stage.expected_replica_count, own_count + stage.missing_replica_count)}",
             style="bold" if stage.stage == status.bottleneck_stage else None,
         )
     return table

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from kinetic.monitor.outputs.log import Entry, create_entry
 from kinetic.monitor.outputs.reasons import (
     NAMED_REPLICA_COUNT_MAX,
+    awaits_handover,
     describe_lag,
     describe_stages,
     describe_standbys,
@@ -16,9 +17,10 @@ from kinetic.monitor.outputs.reasons import (
     name_replica,
     name_stages,
 )
-from kinetic.monitor.status.diagnosis import is_blocked
+from kinetic.monitor.status.diagnosis import LAUNCHER_EXIT_REASON, is_blocked
 from kinetic.monitor.status.schema import ReplicaStatus, RunStatus, StageStatus
 from kinetic.monitor.status.summary import describe_loss
+from kinetic.text import escape_text
 
 # Sustained pushback pauses and resumes a stage every few steps, which is one event and not many.
 _PUSHBACK_END_READ_COUNT = 30
@@ -37,6 +39,17 @@ def _describe_replicas(assignments: Sequence[_Assignment], predicate: str) -> li
 
 def describe_resume(status: RunStatus) -> str:
     return f"Run resumed after {status.saved_microbatches:,} microbatches"
+
+
+def find_unlogged_death(entries: Sequence[Entry]) -> Entry | None:
+    """Return the entry that a killed launcher could not write, given its log. Every other exit logs the run's end."""
+    for entry in reversed(entries):
+        message = entry.message or ""
+        if re.match(r"Run (complete|stopped|failed|dead)|the job failed at ", message):
+            break
+        if re.match(r"Run (started|resumed)", message):
+            return replace(entries[-1], type="transition", metrics={}, message=f"Run dead: {LAUNCHER_EXIT_REASON}")
+    return None
 
 
 def is_detectable(entry: Entry) -> bool:
@@ -79,14 +92,15 @@ class TransitionDetector:
         self._has_reported_stall = self._has_reported_excess = False
         self._reported: dict[int, StageStatus] = {}
         self._read_counts: dict[int, int] = {}  # successive reads in which each stage has had its current state
+        self._state_starts: dict[int, Entry] = {}  # with the time and the progress of the first of those reads
         self._assignments: dict[str, _Assignment] = {}  # the last seen, by worker id
         self._absence_counts: dict[str, int] = {}  # successive reads without the worker
 
     def detect_transitions(self, status: RunStatus) -> list[Entry]:
-        # Waiting for the window is part of healthy running.
+        # Waiting for the window or for a handover is part of healthy running.
         stages = [
             replace(stage, state="running", reason=None, limit=None, stage_at_fault=None)
-            if stage.state == "waiting"
+            if stage.state == "waiting" or awaits_handover(status, stage)
             else stage
             for stage in status.stages
         ]
@@ -95,11 +109,13 @@ class TransitionDetector:
         replica_messages = self._describe_replica_changes(status)
         if previous is None:
             return []
+        entries: list[Entry] = []
         messages: list[str] = []
         if status.resume_count > previous.resume_count:
             messages.append(describe_resume(status))
             self._reported.clear()
         elif status.is_training and previous.is_training:
+            entries += self._detect_state_changes(previous, status)
             messages += [*replica_messages, *self._describe_changes(previous, status), *self._describe_stall(status)]
         elif status.state != previous.state:
             verb = "started" if status.state == "running" else status.state
@@ -108,7 +124,7 @@ class TransitionDetector:
             messages.append("Checkpoint requested")
         if (status.checkpoint_microbatches or 0) > (previous.checkpoint_microbatches or 0):
             messages.append(f"Checkpoint of {status.checkpoint_microbatches:,} microbatches saved at every stage")
-        return [create_entry(status, "transition", message=message) for message in messages]
+        return entries + [create_entry(status, "transition", message=message) for message in messages]
 
     def _describe_stall(self, status: RunStatus) -> Iterator[str]:
         """A stage that causes a stall has its own event."""
@@ -124,19 +140,25 @@ class TransitionDetector:
             self._has_reported_stall = False
             yield "Run advances again"
 
-    def _describe_changes(self, previous: RunStatus, status: RunStatus) -> Iterator[str]:
-        pairs = list(zip(status.stages, previous.stages, strict=True))
-        changed = []
-        for stage, old in pairs:
+    def _detect_state_changes(self, previous: RunStatus, status: RunStatus) -> Iterator[Entry]:
+        """An entry is dated by the first read of the new state, and not by the read that confirms it."""
+        current, changed = create_entry(status, "transition"), []
+        for stage, old in zip(status.stages, previous.stages, strict=True):
             read_count = self._read_counts.get(stage.stage, 1) + 1 if stage.state == old.state else 1
             self._read_counts[stage.stage] = read_count
+            if read_count == 1 or stage.stage not in self._state_starts:
+                self._state_starts[stage.stage] = current
             reported = self._reported.get(stage.stage, StageStatus(stage=stage.stage, state="running"))
             read_count_min = _PUSHBACK_END_READ_COUNT if reported.limit and stage.state == "running" else 2
             if stage.state not in ("starting", reported.state) and read_count >= read_count_min:
                 changed.append(stage)
                 self._reported[stage.stage] = stage
-        for name, stage in describe_stages(changed):
-            yield describe_state(name, stage)
+        for read_count in sorted({self._read_counts[stage.stage] for stage in changed}, reverse=True):
+            for name, stage in describe_stages(item for item in changed if self._read_counts[item.stage] == read_count):
+                yield replace(self._state_starts[stage.stage], message=escape_text(describe_state(name, stage)))
+
+    def _describe_changes(self, previous: RunStatus, status: RunStatus) -> Iterator[str]:
+        pairs = zip(status.stages, previous.stages, strict=True)
         if elected := [stage.stage for stage, old in pairs if _count_elections(stage) != _count_elections(old)]:
             yield f"{name_stages(elected)} elected a new leader"
         for stage in status.stages:

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Mapping, Sequence
+from itertools import pairwise
 from typing import NamedTuple
 
 from kinetic.job.record import Job
@@ -10,10 +11,11 @@ from kinetic.monitor.units import format_bytes
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import CommitRecord
 
+LAUNCHER_EXIT_REASON = "the launcher has exited without stopping the run"
 _STALENESS_LIMIT = "limits.max_staleness_steps"
 _BUFFER_LIMIT = "limits.buffer_bytes"
 _BUSIEST_PREDICATE = "is the busiest"
-_WINDOW_LIMIT, _LEAD_LIMIT, _FEEDBACK_LIMIT = "window", "lead", "feedback"
+_WINDOW_LIMIT, _LEAD_LIMIT, _FEEDBACK_LIMIT, _INPUT_LIMIT = "window", "lead", "feedback", "input"
 _UNSAVED_LIMIT = "limits.max_unsaved_steps"
 # Two of the leader's reasons for a pause are no fault.
 _UNSAVED_REASON_PREFIX = "max_unsaved_steps="
@@ -79,9 +81,11 @@ class Diagnoser:
                 stage.reason = f"{stage.reason}; stage {stage.stage_at_fault} {cause}"
                 if stage.limit in (_LEAD_LIMIT, _FEEDBACK_LIMIT) and is_blocked(stages[stage.stage_at_fault]):
                     stage.state = "paused"  # these limits also bind briefly in a healthy run
+        for previous, stage in pairwise(stages):
+            _find_missing_input(plan, stages, previous, stage)
         bottleneck = _find_bottleneck(stages, backlogs, self._busiest_stage)
         self._bottleneck_stage = bottleneck.stage
-        return bottleneck
+        return _find_borrowing_bottleneck(stages, bottleneck)
 
     def _estimate_backlog_seconds(self, stages: Sequence[StageStatus], now: float) -> dict[int, float]:
         """Return, by stage, a value proportional to the time that its backlog takes at its present speed.
@@ -151,6 +155,8 @@ def diagnose_run(
         seconds, index = max((replica.running_seconds, stage.stage) for stage in stages for replica in stage.replicas)
         reason += f"; a pass of stage {index} has been running for {seconds:,.0f} s" if seconds >= 1 else ""
         reason += f"; {bottleneck_reason}" if bottleneck.stage in handover_stages else ""
+    for index in handover_stages:
+        stages[index].is_handing_over = not is_stalled
     return "stalled" if is_stalled else "running", reason
 
 
@@ -192,6 +198,34 @@ def _find_bottleneck(
         return Bottleneck(longest.stage, f"{verb} a backlog of {longest.backlog_steps:,} steps")
     busiest = max(stages, key=lambda stage: (stage.stage == busiest_stage, stage.utilization))
     return Bottleneck(busiest.stage, _BUSIEST_PREDICATE)
+
+
+def _find_borrowing_bottleneck(stages: Sequence[StageStatus], bottleneck: Bottleneck) -> Bottleneck:
+    """A worker that runs a standby has the work of two stages. The cause is the stage that needs the standby."""
+    named = stages[bottleneck.stage]
+    if named.stage_at_fault == named.stage or (named.is_lagging and named.backlog_steps):
+        return bottleneck
+    loads = {}  # by stage: whether `named` runs some of its batches, and the share that other stages' workers run
+    for stage in stages:
+        standbys = [item for item in stage.replicas if item.lent_by_stage is not None and item.batch_share != 0]
+        is_named_lender = any(replica.lent_by_stage == named.stage for replica in standbys)
+        if standbys and (is_named_lender or bottleneck.predicate == _BUSIEST_PREDICATE):
+            loads[stage.stage] = is_named_lender, sum(replica.batch_share or 0.0 for replica in standbys)
+    if not loads:
+        return bottleneck
+    stage = stages[max(loads, key=loads.__getitem__)]
+    cause = "lacks replicas" if stage.missing_replica_count else "is slow"
+    return Bottleneck(stage.stage, f"{cause}, so other stages' workers run its batches")
+
+
+def _find_missing_input(plan: Plan, stages: Sequence[StageStatus], previous: StageStatus, stage: StageStatus) -> None:
+    """Set the state of a stage that has no work because a blocked stage holds up `previous`."""
+    cause = stages[previous.stage_at_fault] if previous.stage_at_fault is not None else None
+    is_idle = not any(replica.inbox_batches or replica.running_seconds for replica in stage.replicas)
+    has_work = stage.saved_microbatches < plan.microbatch_count
+    if cause and is_blocked(cause) and stage.state == "running" and is_idle and has_work:
+        stage.state, stage.limit, stage.stage_at_fault = "waiting", _INPUT_LIMIT, cause.stage
+        stage.reason = f"no input arrives; stage {cause.stage} {_find_bottleneck([cause], {}, None).predicate}"
 
 
 def _classify_replicas(stage: StageStatus) -> None:

@@ -12,6 +12,7 @@ from kinetic.protocol.records import Charge, CommitRecord, Fault, TimeAccount
 _CLEAN_SECONDS_MIN = 2.0
 _CAPACITY_QUANTILE = 0.9
 _BATCH_COUNT_MIN = 16
+_STALL_RATIO = 0.5
 
 
 def compute_lost_time(
@@ -42,11 +43,17 @@ def compute_lost_time(
             (outages if fault[0] == "failure" and 2 * cost > seconds else slowdowns).append((stage, fault, cost))
     seconds = last.counted_seconds + gaps.get(plan.stage_count - 1, 0.0)
     other_seconds, costs = max(0.0, seconds - last.counted_batches / rate), []
-    for group in (outages, slowdowns):  # Faults that overlap share what the chain has lost.
+    # Outages that overlap stall the chain only once. They cost at least what no slowdown explains.
+    outage_seconds_max = max(
+        _measure_stall_seconds(last, accounts.values(), rate) + gaps.get(plan.stage_count - 1, 0.0),
+        other_seconds - sum(cost for *_, cost in slowdowns),
+        *(sum(cost for index, _, cost in outages if index == stage) for stage in accounts),
+    )
+    for group, seconds_max in ((outages, outage_seconds_max), (slowdowns, math.inf)):
         group_seconds = sum(cost for *_, cost in group)
-        scale = min(1.0, other_seconds / (group_seconds or 1.0))
-        costs += [(stage, fault, scale * cost) for stage, fault, cost in group]
-        other_seconds = max(0.0, other_seconds - group_seconds)
+        charged_seconds = min(group_seconds, other_seconds, seconds_max)  # Faults that overlap share it.
+        costs += [(stage, fault, cost * charged_seconds / (group_seconds or 1.0)) for stage, fault, cost in group]
+        other_seconds -= charged_seconds
 
     def sum_causes(get_key: Callable[[int, str], tuple[int | None, str | None]]) -> list[LostTimeCause]:
         sums: dict[tuple[int | None, str | None], dict[str, float]] = defaultdict(lambda: defaultdict(float))
@@ -70,6 +77,17 @@ def compute_lost_time(
 
 def _sum_lag_seconds(account: TimeAccount) -> float:
     return sum(charge.seconds for charge in account.charges if charge.fault[0] == "lag")
+
+
+def _measure_stall_seconds(last: TimeAccount, accounts: Collection[TimeAccount], rate: float) -> float:
+    """Return the time that the last stage has lost to its own failures, and at far less than the rate under lag."""
+    most_lagging = max(accounts, key=_sum_lag_seconds)
+    lag_batch_count = sum(charge.batch_count for charge in most_lagging.charges if charge.fault[0] == "lag")
+    lag_rate = min(rate, lag_batch_count / lag_seconds) if (lag_seconds := _sum_lag_seconds(most_lagging)) else rate
+    working = [(seconds, count) for seconds, count in last.rates.values() if count > _STALL_RATIO * lag_rate * seconds]
+    working += [(charge.seconds, charge.batch_count) for charge in last.charges if charge.fault[0] == "lag"]
+    batch_count = last.counted_batches - sum(count for _, count in working)
+    return last.counted_seconds - sum(seconds for seconds, _ in working) - batch_count / rate
 
 
 def _infer_rate(accounts: Collection[TimeAccount]) -> float:

@@ -15,11 +15,11 @@ import msgspec
 from pyroaring import BitMap
 
 from kinetic.errors import ConfigError, StoreUnavailableError
-from kinetic.job.error_reports import describe_last_error
+from kinetic.job.error_reports import describe_last_error, is_recent_error, read_last_error
 from kinetic.job.record import read_job
 from kinetic.job.recovery.operator import describe_recovery
 from kinetic.job.run import Run, UntrustedStopError
-from kinetic.monitor.status.diagnosis import Diagnoser, diagnose_run, discard_replica_figures
+from kinetic.monitor.status.diagnosis import LAUNCHER_EXIT_REASON, Diagnoser, diagnose_run, discard_replica_figures
 from kinetic.monitor.status.heartbeats import HeartbeatMeter
 from kinetic.monitor.status.lost_time import compute_lost_time
 from kinetic.monitor.status.meters import IdleMeter, RateMeter, RoundTripMeter, compute_percentile
@@ -33,7 +33,7 @@ from kinetic.monitor.status.reports import (
     select_newest_pins,
 )
 from kinetic.monitor.status.schema import RunStatus, StageStatus
-from kinetic.monitor.status.spares import SpareProber
+from kinetic.monitor.status.spares import SpareProber, probe_addresses
 from kinetic.protocol.ledger import count_microbatches, decode_ids
 from kinetic.protocol.pool_record import POOL_KEY, decode_pool_record
 from kinetic.protocol.records import CommitRecord, Control, WorkerRecord, get_commit_record_key
@@ -195,6 +195,7 @@ class Observer:
         spares = (
             self._spare_prober.select_live_workers(spares, leader_addresses) if is_live or self._keeps_result else []
         )
+        silent_stages = [stage.stage for stage in stages if stage.state == "unresponsive"]
         return RunStatus(
             run_id=self._run.job.run_id,
             state=run_state,
@@ -229,7 +230,7 @@ class Observer:
             moving_worker_count=count_moving_workers(pool, commit_records) if is_live else 0,
             copy_warning=copy_warning,
             is_store_trusted=is_store_trusted,
-            lost_time=compute_lost_time(plan, commit_records, stale_commit_records if is_live else ()),
+            lost_time=compute_lost_time(plan, commit_records, silent_stages),
         )
 
     def _read_control(self) -> tuple[Control, str | None]:
@@ -272,10 +273,20 @@ class Observer:
         if control.is_stopped:
             return "stopped", f"`kinetic {'train' if run_directory else 'resume'}` continues the run"
         if run_directory and not is_directory_locked(Path(run_directory)):
-            return "dead", "the launcher has exited without stopping the run; `kinetic train` continues it"
-        if not run_directory and commit_records and len(stale_commit_records) == len(commit_records):
+            return "dead", f"{LAUNCHER_EXIT_REASON}; `kinetic train` continues it"
+        is_silent = commit_records and len(stale_commit_records) == len(commit_records)
+        if not run_directory and is_silent and not self._has_retrying_worker():
             return "dead", "no stage sends heartbeats"
         return "running", None
+
+    def _has_retrying_worker(self) -> bool:
+        """One attempt can take minutes without a new report, so the machine of an older report is probed."""
+        if not (report := read_last_error(self._run.store, self._job)):
+            return False
+        if is_recent_error(self._job, report):
+            return True
+        members = [worker.member for worker in self._run.read_workers().values()]
+        return bool(probe_addresses([member.address for member in members if member.host == report.host]))
 
 
 def _find_space_error(directory: Path) -> str | None:

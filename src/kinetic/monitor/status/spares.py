@@ -25,11 +25,16 @@ class SpareProber:
         """Return the workers that answer. Return all if no leader does either: a firewall may block this client."""
         if workers and time.monotonic() - self._probed_at > self._period_seconds:
             addresses = [*(worker.member.address for worker in workers), *leader_addresses[:_LEADER_PROBE_COUNT]]
-            with ThreadPoolExecutor(1) as executor:  # The caller's thread may be running an event loop.
-                answering = executor.submit(lambda: asyncio.run(_select_answering(addresses))).result()
+            answering = probe_addresses(addresses)
             self._silent_addresses = set(addresses) - answering if answering else set()
             self._probed_at = time.monotonic()
         return [worker for worker in workers if worker.member.address not in self._silent_addresses]
+
+
+def probe_addresses(addresses: Sequence[str]) -> set[str]:
+    """Return the addresses at which a process answers."""
+    with ThreadPoolExecutor(1) as executor:  # The caller's thread may be running an event loop.
+        return executor.submit(lambda: asyncio.run(_select_answering(addresses))).result()
 
 
 async def _select_answering(addresses: Sequence[str]) -> set[str]:

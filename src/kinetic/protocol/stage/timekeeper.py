@@ -27,6 +27,7 @@ class Timekeeper:
         self._ticked_at, self._skipped_seconds, self._idle_seconds = context.host.now, 0.0, 0.0
         self._has_polled = self._is_counting = self._is_stopped = False
         self._seconds, self._batch_count = 0.0, 0  # of the open interval, unless they are charged
+        self._waited_seconds = 0.0  # the part of `_seconds` in which another stage has stalled this one
         self._ends_at = context.host.now + _INTERVAL_SECONDS_MIN
         previous = self.account.leader or context.member
         is_handover = previous != context.member and any(
@@ -77,8 +78,10 @@ class Timekeeper:
             self._fault = ("failure", self._fault[1]) if seconds > timeout else self._fault
         elif seconds > timeout:
             self._fault = "failure", self._context.member.host
-        elif self._idle_seconds > timeout and self._fault and _waits_for_other_stage(followers):
-            return
+        elif self._idle_seconds > timeout and _waits_for_other_stage(followers):
+            if self._fault:
+                return
+            self._waited_seconds += seconds
         else:
             if (fault := self._find_fault(followers)) and fault[0] == "lag":
                 self._ended_lag = fault, account.applied_count + (plan.window_steps + 1) * plan.batches_per_step
@@ -87,14 +90,14 @@ class Timekeeper:
         self._record_utilization(seconds, batch_count, followers)
         self._seconds, self._batch_count = self._seconds + seconds, self._batch_count + batch_count
         if self._fault:
-            self._add_charge(Charge(self._fault, self._seconds, self._batch_count))
-            self._seconds, self._batch_count = 0.0, 0
+            self._add_charge(Charge(self._fault, self._seconds - self._waited_seconds, self._batch_count))
+            self._seconds, self._waited_seconds, self._batch_count = 0.0, 0.0, 0
         if batch_count > 0 and now >= self._ends_at:
             if self._batch_count > 0 and self._seconds > 0:
                 key = round(_BINS_PER_OCTAVE * math.log2(self._batch_count / self._seconds))
                 seconds, batch_count = account.rates.get(key, (0.0, 0))
                 account.rates[key] = seconds + self._seconds, batch_count + self._batch_count
-            self._seconds, self._batch_count, self._fault = 0.0, 0, None
+            self._seconds, self._waited_seconds, self._batch_count, self._fault = 0.0, 0.0, 0, None
             self._ends_at, self._is_first_interval = now + _INTERVAL_SECONDS_MIN, False
 
     def _record_utilization(self, seconds: float, batch_count: int, followers: list[Follower]) -> None:

@@ -5,7 +5,7 @@ const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
 const CELL_TEXT_WIDTH_MIN = 42;
 const NARROW_SCREEN = window.matchMedia("(max-width: 1100px)"); // as in dashboard.css
 const TIME_STEPS_SECONDS = [1, 5, 15, 30, 60, 300, 900, 1800, 3600, 10_800, 21_600, 43_200, 86_400];
-const STATE_SYMBOLS = { running: "", waiting: "", complete: "", lagging: "▼", starting: "…", paused: "‖", stopped: "‖" };
+const STATE_SYMBOLS = { running: "", waiting: "", complete: "", lagging: "▼", handover: "⇄", starting: "…", paused: "‖", stopped: "‖" };
 const HELD_OUT_RISE_MIN = 0.05;
 const GAP_SECONDS_MIN = 5;
 const GAP_SPACING_RATIO = 3;
@@ -19,8 +19,8 @@ const GLOSSARY = {
   "Training loss": "The real loss at the last stage. Its best is the lowest level that it has held for 128 steps.",
   "Held-out loss": "The loss of saved weights on data that is not trained on. It is not measured while a stage is cut off.",
   "Round trip": "The median time from a batch's first forward pass to the return of its true gradient, over the last 10 s.",
-  Bottleneck: "The stage that limits the chain: one that cannot advance, or else the one whose backlog takes longest, or else the busiest.",
-  State: "Green: running, or waiting for the window. ▼: lagging. ‖: paused at a limit. …: starting. ×: not working.",
+  Bottleneck: "The stage that limits the chain: one that cannot advance, or else the one whose backlog takes longest, or else the busiest. A standby's load counts against the stage that needs it.",
+  State: "Green: running, or waiting for the window or for input. ▼: lagging. ⇄: a leader hands over. ‖: paused at a limit. …: starting. ×: not working.",
   Window: "The few steps of work that may wait between two stages. It opens to K only in front of a lagging stage.",
   Lagging: "Far slower than the stage's own usual speed. Standbys take its work. Without any, it sheds optional passes.",
   Rate: "Microbatches a second that the stage saves.",
@@ -81,7 +81,11 @@ const createRow = (tag, values, attributes = {}) =>
   createElement("tr", attributes, ...values.map((value) => createElement(tag, {}, value)));
 
 const explainLabel = (label) => (label in GLOSSARY ? { title: GLOSSARY[label] } : {});
-const getDisplayState = (stage) => (stage.is_lagging && ["running", "waiting"].includes(stage.state) ? "lagging" : stage.state);
+const isWorking = (stage) => ["running", "waiting"].includes(stage.state);
+const getDisplayState = (stage) => (stage.is_handing_over ? "handover" : stage.is_lagging && isWorking(stage) ? "lagging" : stage.state);
+// A new leader lists its followers only after they have joined.
+const countMissingReplicas = (status) =>
+  status.stages.reduce((sum, stage) => sum + (stage.is_handing_over ? 0 : stage.missing_replica_count), 0);
 const hasBacklog = (status) => status.stages.some((stage) => stage.backlog_steps);
 
 // Replacing a node would clear a selection in it, or lose the click or the drag that has begun on it.
@@ -103,12 +107,17 @@ function drawHeader({ name, status }) {
   const state = errorText ? "unknown" : status.state;
   const hasLossWarning = status.loss_excess > 0 && ["running", "complete"].includes(state);
   const isIdle = state === "running" && status.microbatches_per_second === 0;
-  const hasWarning = hasLossWarning || isIdle;
-  const label = hasWarning ? `${state} · ${hasLossWarning ? "loss above its best" : "saving nothing"}` : state;
+  const missingCount = state === "running" ? countMissingReplicas(status) : 0;
+  const warning = [
+    hasLossWarning && "loss above its best",
+    missingCount && `${missingCount} missing ${missingCount > 1 ? "replicas" : "replica"}`,
+    isIdle && "saving nothing",
+  ].find(Boolean);
+  const label = warning ? `${state} · ${warning}` : state;
   const spareCount = status.spares.length;
   const spares = spareCount ? ` + ${spareCount} ${spareCount > 1 ? "spares" : "spare"}` : "";
   document.title = `${label} · ${name} · Kinetic`;
-  getElement("state").dataset.state = hasWarning ? "warning" : state;
+  getElement("state").dataset.state = warning ? "warning" : state;
   setText(getElement("state"), label);
   setText(getElement("name"), name);
   const counts = status.stages.map((stage) => stage.expected_replica_count || status.replica_count);
@@ -120,7 +129,7 @@ function drawHeader({ name, status }) {
   );
 }
 
-function drawSummary({ status, held_out: heldOut, delay_summary: delaySummary, loss_summary: lossSummary }) {
+function drawSummary({ status, reasons, held_out: heldOut, delay_summary: delaySummary, loss_summary: lossSummary }) {
   // The periodic sample and the whole held-out set have different losses.
   const isSample = (entry) => entry.message?.startsWith("After ");
   const comparable = heldOut.filter((entry) => isSample(entry) === isSample(heldOut.at(-1)));
@@ -130,6 +139,7 @@ function drawSummary({ status, held_out: heldOut, delay_summary: delaySummary, l
   const isReasonRepeated = delaySummary && status.reason === `stage ${status.bottleneck_stage} ${status.bottleneck_reason}`;
   const lines = [
     [status.state === "running" ? "warning" : status.state, status.reason && !isReasonRepeated && `Run ${status.state}: ${status.reason}`],
+    ...reasons.filter(([state]) => state === "missing" && status.state === "running"),
     [status.state === "stalled" ? "stalled" : hasBacklog(status) ? "warning" : "running", delaySummary],
     [status.loss_excess ? "failed" : lossSummary ? "running" : "unknown", lossSummary ?? "The run has too few steps to judge its training loss."],
     ["warning", hasRisen && `The held-out loss of ${formatNumber(newestLoss, 3)} is above its best of ${formatNumber(lowestLoss, 3)}.`],
@@ -150,7 +160,7 @@ function drawFigures({ status, time, held_out: heldOut }) {
     [
       "Saved at every stage",
       `${formatNumber(Math.floor((1000 * status.saved_microbatches) / status.total_microbatches) / 10, 1)}%`,
-      `${formatNumber(status.saved_microbatches)} of ${formatNumber(status.total_microbatches)}`,
+      `${status.is_store_trusted ? "" : "at least "}${formatNumber(status.saved_microbatches)} of ${formatNumber(status.total_microbatches)}`,
     ],
     ["Goodput", formatRate(goodput), "microbatches a second"],
     ["Time left", formatDuration(status.remaining_seconds), "at the goodput of the last 5 minutes"],
@@ -180,7 +190,7 @@ function drawFigures({ status, time, held_out: heldOut }) {
 
 function drawReasons({ status, reasons }) {
   // In a healthy chain, other stages wait for the window at each moment.
-  const items = reasons.filter(([state]) => state !== "waiting" || hasBacklog(status));
+  const items = reasons.filter(([state]) => state !== "waiting" || hasBacklog(status) || status.state === "stalled");
   if (!items.length && status.state === "running") items.push(["running", "No stage lags, and no limit holds the run back."]);
   updateElement(getElement("reasons"), ...items.map(([state, text]) => createElement("li", { "data-state": state }, text)));
 }
