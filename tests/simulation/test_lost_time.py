@@ -146,3 +146,17 @@ def test_wait_for_a_frozen_stage_is_not_charged_to_lag_that_follows_it():
     scale_slowdown(job.cluster, 2, 4)
     job.run_for(10)
     assert sum(charge.seconds for charge in job.cluster.commit_records[2].time_account.charges) < 8
+
+
+def test_replay_of_a_lead_after_a_failure_takes_no_time_from_lag():
+    """Bug 881. Stage 1 makes no step for longer than its outage, but the later stages run meanwhile."""
+    cluster = start_cluster(4, 1, pass_seconds=0.02, has_standbys=False)
+    usual_rate = measure_goodput(cluster, 8)
+    scale_slowdown(cluster, 2, 4)
+    lag_seconds = 15 * (1 - measure_goodput(cluster, 15) / usual_rate)
+    scale_slowdown(cluster, 2, 1 / 4)
+    cluster.stop_process(machine := cluster.get_leader(1), is_power_loss=True)
+    cluster.scheduler.call_later(8, cluster.start_process, machine)
+    failure_seconds = 18 * (1 - measure_goodput(cluster, 18) / usual_rate)
+    lost = compute_lost_time(cluster.plan, cluster.commit_records)
+    assert (lost.lag_seconds, lost.failure_seconds) == pytest.approx((lag_seconds, failure_seconds), abs=1)

@@ -108,13 +108,14 @@ def test_page_follows_the_run_and_shows_markup_as_text(run, url, page):
     assert all(request.startswith(url) for request in requests)
 
 
-def test_page_shows_a_new_run_that_replaces_the_run_directory(run, url, page):
+def test_page_shows_a_new_run_that_replaces_the_run_directory(run, url, page, tmp_path):
     """Bug 882."""
     page.goto(url)
     page.wait_for_selector("#heat-map button[data-stage='3']")
     shutil.rmtree(run.directory)
     page.wait_for_selector("#error:has-text('out of date')")
-    with SyntheticRun(run.directory, stage_count=6, run_id="other", failure_timeout_seconds=3600):
+    with SyntheticRun(tmp_path / "other", stage_count=6, run_id="other", failure_timeout_seconds=3600) as other:
+        other.directory.rename(run.directory)  # The page must not read it before every stage has a record.
         page.wait_for_selector("#heat-map button[data-stage='5']")
         assert page.inner_text("#state") == "running" and not page.is_visible("#error")
         assert "No status" not in page.inner_text("#events")

@@ -257,7 +257,8 @@ def test_handover_is_no_event_and_no_pause(run, watcher):
     run.change_commit_record(0, step=190)
     assert watcher.read_events(3) == []
     assert [state for state, _ in list_reasons(watcher.status)] == ["handover"]
-    assert "paused" not in render_text(watcher.status, 120).partition("trust")[2].splitlines()[2]
+    text = render_text(watcher.status, 120)
+    assert "Bottleneck: stage 1 is handing over" in text and "1 handover" in text
     assert "paused" not in describe_progress(watcher.status, 0)
     assert "Stage 1 paused: the leader is handing over" in watcher.read_events(10)
 

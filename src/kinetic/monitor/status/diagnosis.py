@@ -41,6 +41,7 @@ class Diagnoser:
         self._mean_utilizations: dict[int, float] = {}
         self._busiest_stage: int | None = None
         self._bottleneck_stage: int | None = None
+        self._borrower_stage: int | None = None
         self._ran_at: dict[int, float] = {}
 
     def diagnose_stages(
@@ -85,7 +86,9 @@ class Diagnoser:
             _find_missing_input(plan, stages, previous, stage)
         bottleneck = _find_bottleneck(stages, backlogs, self._busiest_stage)
         self._bottleneck_stage = bottleneck.stage
-        return _find_borrowing_bottleneck(stages, bottleneck)
+        borrower = _find_borrower(stages, bottleneck, self._borrower_stage)
+        self._borrower_stage = borrower.stage if borrower else self._borrower_stage
+        return borrower or bottleneck
 
     def _estimate_backlog_seconds(self, stages: Sequence[StageStatus], now: float) -> dict[int, float]:
         """Return, by stage, a value proportional to the time that its backlog takes at its present speed.
@@ -200,20 +203,23 @@ def _find_bottleneck(
     return Bottleneck(busiest.stage, _BUSIEST_PREDICATE)
 
 
-def _find_borrowing_bottleneck(stages: Sequence[StageStatus], bottleneck: Bottleneck) -> Bottleneck:
-    """A worker that runs a standby has the work of two stages. The cause is the stage that needs the standby."""
+def _find_borrower(
+    stages: Sequence[StageStatus], bottleneck: Bottleneck, previous_stage: int | None
+) -> Bottleneck | None:
+    """Return the stage that needs a standby, if that explains `bottleneck`: its worker has the work of two stages."""
     named = stages[bottleneck.stage]
     if named.stage_at_fault == named.stage or (named.is_lagging and named.backlog_steps):
-        return bottleneck
-    loads = {}  # by stage: whether `named` runs some of its batches, and the share that other stages' workers run
+        return None
+    ranks = {}
     for stage in stages:
         standbys = [item for item in stage.replicas if item.lent_by_stage is not None and item.batch_share != 0]
-        is_named_lender = any(replica.lent_by_stage == named.stage for replica in standbys)
-        if standbys and (is_named_lender or bottleneck.predicate == _BUSIEST_PREDICATE):
-            loads[stage.stage] = is_named_lender, sum(replica.batch_share or 0.0 for replica in standbys)
-    if not loads:
-        return bottleneck
-    stage = stages[max(loads, key=loads.__getitem__)]
+        is_named_lender = any(item.lent_by_stage == named.stage for item in standbys)
+        if is_named_lender or (standbys and bottleneck.predicate == _BUSIEST_PREDICATE):
+            share = sum(item.batch_share or 0.0 for item in standbys)
+            ranks[stage.stage] = stage.missing_replica_count, stage.stage == previous_stage, is_named_lender, share
+    if not ranks:
+        return None
+    stage = stages[max(ranks, key=ranks.__getitem__)]
     cause = "lacks replicas" if stage.missing_replica_count else "is slow"
     return Bottleneck(stage.stage, f"{cause}, so other stages' workers run its batches")
 

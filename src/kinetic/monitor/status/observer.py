@@ -173,6 +173,8 @@ class Observer:
             if bottleneck
             else (state, reason or copy_warning)
         )
+        if bottleneck and stages[bottleneck.stage].is_handing_over:
+            bottleneck = bottleneck._replace(predicate="is handing over to another replica")
         directory = self._run.access.run_directory
         if is_live and stale_commit_records and directory and (error := _find_space_error(Path(directory))):
             reason = f"the disk of {directory} is full ({error}), so no stage can save"  # nor report that in the store
