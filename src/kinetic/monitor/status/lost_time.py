@@ -43,11 +43,11 @@ def compute_lost_time(
             (outages if fault[0] == "failure" and 2 * cost > seconds else slowdowns).append((stage, fault, cost))
     seconds = last.counted_seconds + gaps.get(plan.stage_count - 1, 0.0)
     other_seconds, costs = max(0.0, seconds - last.counted_batches / rate), []
-    # Outages may overlap, and a stage that had run ahead replays its lead while the chain runs. So together they cost
-    # the time for which the chain has stalled, or else what no slowdown explains.
+    # Outages that overlap stall the chain only once. They cost at least what no slowdown explains, and one stage's.
     outage_seconds_max = max(
         _measure_stall_seconds(last, accounts.values(), rate) + gaps.get(plan.stage_count - 1, 0.0),
         other_seconds - sum(cost for *_, cost in slowdowns),
+        *(sum(cost for index, _, cost in outages if index == stage) for stage in accounts),
     )
     for group, seconds_max in ((outages, outage_seconds_max), (slowdowns, math.inf)):
         group_seconds = sum(cost for *_, cost in group)

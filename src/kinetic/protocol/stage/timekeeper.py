@@ -41,6 +41,7 @@ class Timekeeper:
         self._is_first_interval = True
         # Senders are a window ahead, so a recovered replica lacks work until this count of batches is applied.
         self._ended_lag: tuple[Fault | None, int] = None, 0
+        self._trailing_count, self._trailed_at = math.inf, -math.inf  # the lowest polled `applied_count`; its last rise
         self._changed_at, self._state = context.host.now, ""
         self._hosts = {member.slot: member.host for member in (*record.get_members(), previous)}
 
@@ -50,8 +51,12 @@ class Timekeeper:
             self._is_counting = self._record.term > first_term and self.account.counted_seconds > 0
         self._has_polled, self._is_stopped = True, control.is_stopped or bool(control.failure)
         own_seconds = self.account.clock_seconds + self._context.host.now - self._ticked_at
-        for record in records:
-            self._skipped_seconds = max(self._skipped_seconds, record.time_account.clock_seconds - own_seconds)
+        accounts = [record.time_account for record in records]
+        for account in accounts:
+            self._skipped_seconds = max(self._skipped_seconds, account.clock_seconds - own_seconds)
+        count = min((account.applied_count for account in accounts), default=math.inf)
+        self._trailed_at = self._context.host.now if count > self._trailing_count else self._trailed_at
+        self._trailing_count = count
 
     def handle_tick(self, applied_count: int | None, followers: list[Follower]) -> None:
         """`applied_count` is None while the leader loads."""
@@ -74,6 +79,9 @@ class Timekeeper:
         account.counted_seconds += seconds
         account.counted_batches += batch_count
         timeout = plan.failure_timeout_seconds
+        is_chain_running = self._trailing_count < account.applied_count and now - self._trailed_at < timeout
+        if self._fault and self._fault[0] == "failure" and is_chain_running and seconds <= timeout < self._idle_seconds:
+            return  # The stage replays the batches by which it leads, and later stages apply them.
         if self._is_first_interval and self._fault:  # It is charged to the previous leader.
             self._fault = ("failure", self._fault[1]) if seconds > timeout else self._fault
         elif seconds > timeout:
