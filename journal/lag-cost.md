@@ -79,6 +79,29 @@ machines for a frozen neighbour's disk; such time is now `other`.
 Open: a job that always has a slow host never shows its lag-free rate. The trace's waits could give each stage's time
 for a step without waiting for others, whose greatest is that rate.
 
+## Faults that overlap
+
+Bug 881. Simulated chains of 4 stages with passes of 20 ms, one seed; seconds of lag and of failures. Stage 1 or 2 is first 4 times slower for 15 or 20 s.
+
+| Then | Shape | Truth | Before | Outages share the stall | And replays are left out |
+|---|---|---|---|---|---|
+| Stage 2 frozen for 10 s, later stages 0 and 1 together | 4 x 1 | 13.3, 20.9 | 0, 34.0 | 12.8, 21.2 | 12.8, 21.2 |
+| | 4 x 1, standbys | 3.7, 13.9 | 0, 17.4 | 3.8, 13.6 | 3.8, 13.6 |
+| | 4 x 2, standbys | 5.6, 16.5 | 0, 21.3 | 6.5, 14.7 | 6.5, 14.7 |
+| Stages 1 and 3 lose power for 8 s | 4 x 1 | 9.8, 8.5 | 0, 18.3 | 0.3, 18.1 | 9.5, 8.8 |
+| | 4 x 2, standbys | 5.4, 6.3 | 0, 11.3 | 5.3, 6.0 | 5.3, 6.0 |
+| Two freezes of 5.3 s that overlap by half | 4 x 1 | 9.8, 5.9 | 0, 15.8 | 5.2, 10.6 | 7.7, 8.1 |
+
+In the last row the chain stalls for 8 s and then catches up by 1.8 s, which the truth credits to the failure and the report to the lag.
+
+The stall is the last stage's time outside its lag and outside its intervals of at least half the rate under lag. Two options were rejected:
+
+- Each stage's recent outages as intervals of the job clock, whose union is exact. That enlarges every heartbeat, and a bounded list forgets old overlaps.
+- The stall as the only limit, without one stage's own claim. It needs no change of the leaders and gave 9.7 and 8.6 for the power loss. But on an overloaded machine the
+  last stage always shows lag, which absorbs short stalls: a real 12 s freeze that standbys took over was charged 0 s instead of 4 to 9.
+
+On real workers, 6 x 1 with passes that sleep, the first replay of a recording gave 32 s of failures for a true 52. The last stage had been charged a whole 20 s wait as lag, which the simulator had never shown.
+
 ## The trace
 
 | Choice | Reason |
