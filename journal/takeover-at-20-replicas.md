@@ -79,6 +79,16 @@ One unused byte in `Route` changed the result of a test of standbys, whose 5 s h
 
 Reaching 75% needs a move that costs under 0.3 s, of which the verdicts alone take half. One handover took 790 ms, for an unknown reason.
 
-**The lag-free rate may have fallen.** From 17 to 24 s after the launch it was 6,540, 7,710 and 6,700, against 8,400, 8,620 and 7,820 for 0.4.0. Those intervals held 9 and 3 handovers of the job's start,
-and the same jobs later made up to 7,810 with a slow stage, so they understate it. The takeover's changes alone made 8,250 to 8,830 on another pool.
-The recorded acknowledgements of bug 720, the larger pool and the single write of a batch came later, and none was timed on machines.
+## The lag-free rate has not fallen
+
+**Wrong guess:** that the recorded acknowledgements of bug 720, the larger pool or the single write of a batch cost 10 to 22%. From 17 to 24 s after the launch, 6 x 20 had made
+6,540, 7,710 and 6,700 microbatches a second, against 8,400, 8,620 and 7,820 for 0.4.0, but those intervals held the handovers of the job's start.
+Nine jobs in mixed order on one pool of 120 machines without AVX-512, from 22 to 46 s after the launch, show no difference. They were not audited.
+
+| Commit | Microbatches a second | Handovers |
+|---|---|---|
+| 0.4.0 | 6,150; 6,890; 6,440 | 8; 5; 5 |
+| f6e89b17, before these changes | 6,750; 6,590; 6,310 | 2; 2; 7 |
+| 90424676 | 6,460; 6,340; 6,670 | 5; 7; 5 |
+
+Each of the four tests in `simulation/test_takeovers.py` fails on the parent of c9a4763a.

@@ -7,4 +7,6 @@
   was slow soon after its own grace period. A state that is copied within 0.1 s has none. Neither has a leader that is retired, exits or receives no large packets.
 - **Cost.** A new leader of a large state that is slow for another reason keeps its term for that period: 4 s for 40 MB of weights, and at most 128 times that after seven such leaders.
 - **Rejected, without a run.** Applying the old backoff under severe lag too would delay the handovers of small states. A fixed minimum term would slow the loop, but never end it.
-- **Tests.** `simulation/test_slow_leaders.py`. The simulator's commits take no processor time, so the test slows each new leader for 6 s. The runs on separate machines were not repeated.
+- **Tests.** `simulation/test_slow_leaders.py`. The simulator's commits take no processor time, so the test slows each new leader for 6 s.
+- **On separate machines** (2 x 20, width 768, 16 s of moving lag), the next 40 s had 1 and 0 handovers at 99 and 120 microbatches a second. 0.4.0, between the two, had 8 at 73.
+  Saves were still up to 25 s apart after the lag; whether the commit period of a large state explains all of that was not examined.
