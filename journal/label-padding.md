@@ -31,3 +31,5 @@ output. A mask that a stage applies changes no gradient of the outputs, so the t
 | A trial of each array alone | If two label arrays score the same outputs, neither lowers a count. So arrays are removed from the set of all that raise no count. |
 
 These were compared by reasoning, and the chosen one by the nine programs of `test_extra_input_padding.py`.
+
+A lower count alone proved too weak: a value must also act as a sentinel and not as a number ([1220](bugs/1220-padding-used-as-number.md)).

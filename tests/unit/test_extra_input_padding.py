@@ -1,4 +1,4 @@
-"""Without a collate function, each extra input gets the padding that the model ignores (bugs 1060 and 1069)."""
+"""Without a collate function, each extra input gets the padding that the model ignores (bugs 1060, 1069 and 1220)."""
 
 from functools import partial
 
@@ -63,6 +63,16 @@ def compute_masked_loss(ignore_index, outputs, batch):
     return losses[batch["extra"] > 0].sum(), batch["extra"].sum().clamp(min=1)
 
 
+def select_summed_lengths(mask):
+    return torch.arange(mask.shape[1]) < mask.sum(1, keepdim=True)
+
+
+def compute_binary_loss(select_frames, count_labels, outputs, batch):
+    labels = batch["labels"]
+    losses = functional.binary_cross_entropy_with_logits(outputs[..., 0], labels.float(), reduction="none")
+    return losses[select_frames(batch)].sum(), count_labels(labels)
+
+
 def add_mean_pitch(_, values, pitch):
     return values + 4 * pitch.mean(1)[:, None, None]
 
@@ -106,6 +116,33 @@ PROGRAMS = {
     "summed_mask": (torch.ones, pass_frames, partial(compute_masked_loss, -100), 0),
     "summed_mask_with_another_ignore_index": (torch.ones, pass_frames, partial(compute_masked_loss, -1), 0),
     "summed_integer_mask": (partial(torch.ones, dtype=int), pass_frames, partial(compute_masked_loss, -100), 0),
+    "mask_that_gives_lengths": (torch.ones, pass_frames, partial(compute_selected_loss, select_summed_lengths), 0),
+    "integer_mask_that_gives_lengths": (
+        partial(torch.ones, dtype=int),
+        pass_frames,
+        partial(compute_selected_loss, select_summed_lengths),
+        0,
+    ),
+    "mask_that_gives_a_length_of_one": (
+        lambda time: (torch.arange(time) < 1).long(),
+        pass_frames,
+        partial(compute_selected_loss, select_summed_lengths),
+        0,
+    ),
+    "integers_that_saturate": (create_classes, lambda _, values, pitch: (values + pitch[..., None]).tanh(), None, 0),
+    "integers_that_close_a_gate": (create_classes, lambda _, values, x: values * x[..., None].sigmoid(), None, 0),
+    "integer_mask_of_attention": (
+        partial(torch.zeros, dtype=int),
+        lambda encoder, values, mask: attend_frames(encoder, values, mask.bool()),
+        None,
+        -100,
+    ),
+    "indices_whose_sign_marks_padding": (
+        create_classes,
+        lambda encoder, values, indices: attend_frames(encoder, values + encoder.table(indices.relu()), indices < 0),
+        None,
+        -100,
+    ),
     "values_that_saturate_the_loss": (torch.ones, add_mean_pitch, partial(compute_selected_loss, lambda x: x > 0), 0),
     "additive_mask": (torch.zeros, attend_frames, None, -10_000),
     "additive_mask_of_a_pooled_model": (torch.zeros, pool_frames, None, -10_000),
@@ -174,6 +211,32 @@ def test_labels_get_the_ignore_index_of_the_loss(open_corpus, ignore_index, take
     )
     is_padding = torch.arange(lengths.max()) >= lengths[:, None]
     assert (targets.labels == ignore_index).equal(is_padding)
+
+
+def select_clip_frames(batch):
+    return torch.arange(batch["labels"].shape[1]) < batch["lengths"][:, None]
+
+
+# Each loss has the scored frames of a batch, the count of its labels, and the expected padding.
+BINARY_LOSSES = {
+    "positive_frames": (select_clip_frames, lambda labels: labels.sum().clamp(min=1), 0),
+    "positive_clips": (select_clip_frames, lambda labels: (labels.sum(1) > 0).sum(), 0),
+    "other_than_sentinel": (lambda batch: batch["labels"] != -100, lambda labels: (labels != -100).sum(), -100),
+    "above_sentinel": (lambda batch: batch["labels"] > -100, lambda labels: (labels > -100).sum(), -100),
+    "not_negative": (lambda batch: batch["labels"] >= 0, lambda labels: (labels >= 0).sum(), -100),
+}
+
+
+@pytest.mark.parametrize("name", BINARY_LOSSES)
+def test_binary_labels_get_a_sentinel_only_if_the_loss_does_not_add_them(open_corpus, name):  # noqa: F811
+    """Bug 1220."""
+    select_frames, count_labels, padding = BINARY_LOSSES[name]
+    examples = [(torch.ones(time, 2), torch.arange(time) % 2) for time in range(8, 24)]
+    loss = partial(compute_binary_loss, select_frames, count_labels)
+    lengths, targets = read_padded_targets(
+        open_corpus, examples, lambda: Pipeline([nn.Linear(2, 8), nn.Linear(8, 8)], loss=loss, pass_lengths=False)
+    )
+    assert targets.labels.equal(pad_sequence([torch.arange(time) % 2 for time in lengths.tolist()], True, padding))
 
 
 def test_additive_mask_of_pairs_masks_the_padded_frames(open_corpus):  # noqa: F811

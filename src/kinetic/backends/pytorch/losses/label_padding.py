@@ -65,7 +65,7 @@ def select_padding_values(
         trial, counts = fill_padding(dict(items)), np.full(4, np.inf)
         with suppress(Exception):  # The dry run has reported any error that 0 causes too.
             with nullcontext() if items else constants:
-                counts[:3] = _count_scored_labels(pipeline, loss, trial) if gets_padding else 0
+                counts[:3] = _score_labels(pipeline, loss, trial)[:3] if gets_padding else 0
             counts[3] = 0 if frame_mask is None else _count_affected_outputs(pipeline, trial, frame_mask)
         return counts
 
@@ -74,15 +74,34 @@ def select_padding_values(
         if name == "labels":
             return bool(count_trial_effects((name, value))[3] == count_trial_effects()[3])
         with suppress(Exception):
-            first, second = (_compute_outputs(pipeline, fill_padding({name: item})) for item in (0, value))
-            return all(left.allclose(right, equal_nan=True) for left, right in zip(first, second, strict=True))
+            return _are_close(*(_compute_outputs(pipeline, fill_padding({name: item})) for item in (0, value)))
         return False
 
-    def is_added_to_count(name: str, value: int) -> bool:
-        """Return whether `value` lowers only the loss's count and `-value` raises it, as in the sum of a mask."""
-        expected, counts = count_trial_effects(), count_trial_effects((name, value))
-        lowers_only_count = counts[0] < expected[0] and (counts[1:] == expected[1:]).all()
-        return bool(lowers_only_count and expected[0] < count_trial_effects((name, -value))[0] < np.inf)
+    def compute_results(name: str, value: int) -> list[torch.Tensor]:
+        """One element gets `value`, and the others offset it, so that a sum is not clamped with every value."""
+        mask = np.zeros_like(masks[name])
+        mask.flat[masks[name].argmax()] = True
+        others = fill_padding({name: int(value < 0)})
+        trial = replace(others, padding_masks={name: mask}, padding_values={name: value}).fill_padding()
+        scores = _score_labels(pipeline, loss, trial) if gets_padding else ()
+        return [*_compute_outputs(pipeline, trial), torch.tensor(scores, dtype=torch.float64)]
+
+    def is_used_as_number(name: str, value: int) -> bool:
+        """Return whether `value` lowers a count by its magnitude, as in the sum of a mask or a saturated activation.
+
+        A sentinel is either the only value that the loss ignores, or one of a range whose values have equal results.
+        """
+        expected, counts, doubled = (
+            count_trial_effects(*items) for items in ((), [(name, value)], [(name, 2 * value)])
+        )
+        is_only_ignored_value = _is_lower(counts[:3], expected[:3]) and not _is_lower(doubled[:3], expected[:3])
+        if not _is_lower(counts, expected) or is_only_ignored_value or np.isinf(doubled).any():
+            return False
+        sign = int(np.sign(value))
+        smallest = sign if _is_lower(count_trial_effects((name, value - sign)), expected) else value
+        with suppress(Exception):
+            return not _are_close(compute_results(name, smallest), compute_results(name, 2 * value))
+        return True
 
     def select_value(name: str, array: NDArray[Any]) -> int | None:
         """Prefer a value that lowers a count by itself. A constant of the loss must not change a stage's outputs."""
@@ -95,7 +114,8 @@ def select_padding_values(
             others = list(constants.values)[:_CONSTANT_COUNT_MAX]
             values += [value for value in others if preserves_outputs(name, value)]
         values = [value for value in values if (count_trial_effects((name, value)) <= expected).all()]
-        values = [value for value in values if name == "labels" or not is_added_to_count(name, value)]
+        if array.dtype != bool:  # `_is_additive_mask` has tested the magnitude of `_MASKED_LOGIT`.
+            values = [value for value in values if value == _MASKED_LOGIT or not is_used_as_number(name, value)]
         return max(values, key=lambda value: _is_lower(count_trial_effects((name, value)), expected), default=None)
 
     candidates = {name: value for name, array in arrays.items() if (value := select_value(name, array)) is not None}
@@ -115,6 +135,10 @@ def select_padding_values(
 
 def _is_lower(counts: NDArray[np.float64], other: NDArray[np.float64]) -> bool:
     return bool((counts <= other).all() and (counts < other).any())
+
+
+def _are_close(first: Sequence[torch.Tensor], second: Sequence[torch.Tensor]) -> bool:
+    return all(left.allclose(right, equal_nan=True) for left, right in zip(first, second, strict=True))
 
 
 def _find_frame_mask(batch: Batch, masks: dict[str, NDArray[np.bool_]]) -> NDArray[np.bool_] | None:
@@ -172,8 +196,8 @@ def _compute_outputs(pipeline: Pipeline, batch: Batch) -> Sequence[torch.Tensor]
         return run_chain(pipeline, batch, [CPU] * len(pipeline.stages), has_backward=False).outputs[-1]
 
 
-def _count_scored_labels(pipeline: Pipeline, loss: Loss, batch: Batch) -> tuple[float, int, int]:
-    """Return the loss's count, the output values with a gradient, and the tokens of its CTC calls.
+def _score_labels(pipeline: Pipeline, loss: Loss, batch: Batch) -> tuple[float, int, int, float]:
+    """Return the loss's count, the output values with a gradient, the tokens of its CTC calls, and its value.
 
     It runs on the CPU, because an invalid index disables a CUDA device.
     """
@@ -185,7 +209,7 @@ def _count_scored_labels(pipeline: Pipeline, loss: Loss, batch: Batch) -> tuple[
             total, count = loss.compute_total(arguments) if loss.takes_batch else (loss.call_function(arguments), 0.0)
             gradients = torch.autograd.grad(total, [item for item in outputs if item.requires_grad], allow_unused=True)
     value_count = sum(int(item.ne(0).sum()) for item in gradients if item is not None)
-    return count, value_count, sum(len(row) for call in recorder.calls for row in list_targets(call))
+    return count, value_count, sum(len(row) for call in recorder.calls for row in list_targets(call)), total.item()
 
 
 class _ConstantRecorder(TorchFunctionMode):
@@ -200,7 +224,7 @@ class _ConstantRecorder(TorchFunctionMode):
     ) -> Any:
         is_comparison = getattr(func, "__name__", "") in _COMPARISON_NAMES and len(args) == 2
         value = args[1] if is_comparison else (kwargs or {}).get("ignore_index")
-        if type(value) in (int, float) and value and float(value).is_integer() and abs(value) < 2**31:
+        if type(value) in (int, float) and value and float(value).is_integer() and abs(value) < 2**30:
             self.values[int(value)] = None
         return func(*args, **kwargs or {})
 
