@@ -34,6 +34,12 @@ class SoleHolder:
                 self.breakpoint.enable()
         self.command = self.job.start_worker(self._name)
 
+    def move_to_unused_directory(self):
+        """Kill the machine, and give its disk the directory of a second process, which `restart` does not start."""
+        self.command.kill_group()
+        directory = self.job.directory / self._name
+        (directory / "0").rename(directory / "1")
+
     def wait_for_output(self, text):
         wait_until(lambda: text in self.command.read_output(), self.job.describe_state)
 
@@ -107,6 +113,15 @@ def test_machine_moves_its_copy_after_its_leaving_worker_is_killed(create_holder
     holder.wait_for_output("serving stage")
     holder.command.process.terminate()
     os.kill(holder.wait_for_breakpoint(), signal.SIGKILL)
+    holder.assert_evacuation_succeeds()
+
+
+def test_machine_moves_the_copy_of_a_process_that_it_no_longer_starts(create_holder):
+    """Bug 1240."""
+    (holder := create_holder()).move_to_unused_directory()
+    holder.restart(f"{PACKAGE}.worker:load_identity")
+    holder.wait_for_breakpoint()
+    holder.command.process.terminate()
     holder.assert_evacuation_succeeds()
 
 

@@ -199,7 +199,8 @@ class Machine:
                 with suppress(StoreUnavailableError):
                     prune_worker_records(store, job.plan)
             job_record = _retry_store(lambda: store.get_records([JOB_KEY]))[JOB_KEY].value
-            specs = [replace(spec, job_record=job_record) for spec in self._create_specs(can_train=can_train)]
+            specs = self._create_specs(directories, can_train=can_train)
+            specs = [replace(spec, job_record=job_record) for spec in specs]
             with start_supervisor(supervisor, access, job, specs):
                 self._supervisor = supervisor
                 if user_process := get_user_process():
@@ -227,6 +228,8 @@ class Machine:
         except KeyboardInterrupt:
             exit_code = self._supervisor.returncode if self._supervisor else None
             reason = "a worker has not confirmed it"
+            if exit_code == ExitCode.EVACUATED and self._list_unused_directories():
+                exit_code = None
             # SIGKILL follows a second interrupt. In the remaining cases, some worker has not tried to evacuate.
             if exit_code not in (ExitCode.EVACUATED, ExitCode.NOT_EVACUATED, -signal.SIGKILL):
                 try:
@@ -240,28 +243,35 @@ class Machine:
 
     def _evacuate_disks(self) -> int:
         """Return the exit code of workers that only leave. They run no user code, so the job needs no check."""
-        disks = map(DiskReader, self._list_directories())
-        if not any(disk.list_version_ids() or disk.list_segments() or disk.list_missed_stages() for disk in disks):
+        directories = [*self._list_directories(), *self._list_unused_directories()]
+        if not any(map(_has_saved_data, directories)):
             return ExitCode.EVACUATED
         access = Access(self.config.cluster)
         with closing(access.open_store()) as store:
 
             def restore_job() -> Job | None:
-                restore_job_record(store, self._list_directories(), self.config.cluster.store)
+                restore_job_record(store, directories, self.config.cluster.store)
                 return read_job(store)[0]
 
             job = _retry_store(restore_job, STORE_TIMEOUTS * _get_failure_timeout(self.config))
         if not job:
             raise ConfigError("the store has no job")
         require_same_credentials(job, self.config)
-        specs = self._create_specs(is_leaving=True)
+        specs = self._create_specs(directories, is_leaving=True)
         with prepare_supervisor() as supervisor, start_supervisor(supervisor, access, job, specs):
             return supervisor.wait()
 
     def _list_directories(self) -> list[Path]:
         return [self.data_directory.absolute() / str(index) for index in range(self.process_count)]
 
-    def _create_specs(self, *, can_train: bool = True, is_leaving: bool = False) -> list[WorkerSpec]:
+    def _list_unused_directories(self) -> list[Path]:
+        """Return the directories with saved data that remain from a start with a higher `process_count`."""
+        paths = set(self.data_directory.absolute().glob("*/")) - set(self._list_directories())
+        return sorted(path for path in paths if path.name.isdecimal() and _has_saved_data(path))
+
+    def _create_specs(
+        self, directories: list[Path], *, can_train: bool = True, is_leaving: bool = False
+    ) -> list[WorkerSpec]:
         store_url = self.config.cluster.store or ""
         host = self.advertised_host or find_advertised_host(store_url)
         bind_host = host if not self.advertised_host else "::" if ":" in host else "0.0.0.0"
@@ -269,8 +279,13 @@ class Machine:
         create_spec = partial(WorkerSpec, stage=self.stage, can_train=can_train, is_leaving=is_leaving)
         return [
             create_spec(index, str(path), domain, bind_host, host, self.port + index if self.port else 0)
-            for index, path in enumerate(self._list_directories())
+            for index, path in enumerate(directories)
         ]
+
+
+def _has_saved_data(directory: Path) -> bool:
+    disk = DiskReader(directory)
+    return bool(disk.list_version_ids() or disk.list_segments() or disk.list_missed_stages())
 
 
 def _has_roster(directories: list[Path]) -> bool:
