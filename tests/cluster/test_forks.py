@@ -1,15 +1,26 @@
 """Bug 720: machines that return after an unnoticed rollback of the store keep and report their saved steps."""
 
+import shutil
 import time
+from contextlib import suppress
 
 import msgspec
 import pytest
 
 from kinetic import api
+from kinetic.errors import KineticError
 from kinetic.protocol.records import CommitRecord, get_commit_record_key
 from kinetic.protocol.version_format import compute_checksum
 from tests.cluster.support import THROTTLED, stop_processes, wait_until
-from tests.cluster.test_store_recovery import kill_machines, resume_two_followers, start_machines, wait_for_roster
+from tests.cluster.test_store_recovery import (  # noqa: F401 (fixtures)
+    assert_job_continues,
+    create_cluster_job,
+    etcd,
+    kill_machines,
+    resume_two_followers,
+    start_machines,
+    wait_for_roster,
+)
 
 
 @pytest.mark.parametrize("has_election", [False, True])
@@ -88,3 +99,41 @@ def test_job_continues_from_a_single_commit_that_its_record_has_lost(create_job,
     job.wait_for_progress()
     assert not api.get_status(job.job_file).copy_warning
     job.assert_audit_passes()
+
+
+def test_second_restore_of_a_backup_outranks_a_late_disk_of_the_first(create_cluster_job, etcd):  # noqa: F811
+    """Bug 953."""
+
+    def restore_machines(names):
+        etcd.replace_data(None)
+        for name in names:
+            shutil.rmtree(job.directory / name)
+            shutil.copytree(job.directory / "backup" / name, job.directory / name)
+        return start_machines(job, names)
+
+    def has_accepted_loss():
+        with suppress(KineticError):  # The store has no job yet.
+            return api.recover_run(job.job_file, accept_loss=True).is_recovered
+        return False
+
+    job = create_cluster_job({"model.stages": 1, "cluster.replicas": 3, "cluster.durable_copies": 2})
+    backup_records = wait_for_roster(job, machines := start_machines(job, "abc"))
+    kill_machines(machines, "abc")
+    for name in "abc":
+        shutil.copytree(job.directory / name, job.directory / "backup" / name)
+    machines = restore_machines("abc")
+    assert_job_continues(job, backup_records)
+    lost_record = job.wait_for_progress()[0]
+    late_name = job.run.read_workers()[lost_record.commit.locations[0]].member.host
+    kill_machines(machines, "abc")
+    machines = restore_machines([name for name in "abc" if name != late_name])
+    wait_until(has_accepted_loss, job.describe_state)
+    assert job.wait_for_progress()[0].epoch > lost_record.term
+    machines |= start_machines(job, late_name)
+    wait_until(lambda: f"missed on {late_name}," in (api.get_status(job.job_file).copy_warning or ""))
+    assert not [item for item in api.audit_run(job.location).violations if "was acknowledged" not in item.message]
+    saved_step = job.wait_for_progress()[0].commit.state.step
+    kill_machines(machines, "abc")
+    etcd.replace_data(None)
+    start_machines(job, "abc")
+    assert job.wait_for_progress()[0].commit.state.step > saved_step

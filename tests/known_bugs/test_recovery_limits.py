@@ -1,7 +1,5 @@
 """Open bugs of the store's recovery, on the simulator. All times are simulated."""
 
-import shutil
-
 import pytest
 
 from kinetic.job.recovery import rollback
@@ -19,7 +17,6 @@ from tests.simulation.test_store_recovery import list_holders, read_risks, stop_
 from tests.unit.test_directory_recovery import RunDirectory, check_returned_disk
 from tests.unit.test_missed_versions import (
     fork_history,
-    restore_backup_without_one_disk,
     start_branches,
     write_blocks,
     write_branch,
@@ -120,33 +117,6 @@ def test_last_partial_step_closes_soon_after_a_hung_pass():
     passes.end_hang()
     cluster.scheduler.run_for(10)
     check_promise(cluster.is_finished(), "the job has not finished 10 s after the pass")
-
-
-@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 953: two restores of one backup choose the same epoch")
-def test_second_restore_of_a_backup_shares_no_commit_id_with_the_first(tmp_path):
-    def restore_all_disks():
-        shutil.rmtree(run.path / "workers")
-        shutil.copytree(run.path / "backup", run.path / "workers")
-        run.recover()
-
-    lost, saved = restore_backup_without_one_disk(run := RunDirectory(tmp_path), restore_all_disks)
-    check_promise(lost.id < saved.id, f"the lost commit is {lost.id}, and the job's is {saved.id}")
-
-
-@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 953: the lost history has skipped as many epochs")
-@pytest.mark.parametrize("accepts_loss", [False, True], ids=["copied_directory", "accepted_loss"])
-def test_restore_shares_no_commit_id_with_a_history_that_has_skipped_epochs(tmp_path, accepts_loss):
-    def recover_with_skipped_epochs():
-        if accepts_loss:
-            for name in "abd":
-                shutil.rmtree(run.get_directory(name))
-        else:
-            directory = run.get_directory("a")
-            shutil.copytree(directory.rename(run.path / "original"), directory)
-        assert run.recover(accepts_loss=accepts_loss).is_recovered
-
-    lost, saved = restore_backup_without_one_disk(run := RunDirectory(tmp_path), recover_with_skipped_epochs)
-    check_promise(lost.id < saved.id, f"the lost commit is {lost.id}, and the job's is {saved.id}")
 
 
 @pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 1190: ancestors precede the branch log")

@@ -23,7 +23,7 @@ class Lineage:
     """The ancestors of a stage's final commit, oldest first."""
 
     blocks: list[RecordBlock]
-    terms: dict[int, int] = field(default_factory=dict)  # the term in which each step was made
+    terms: dict[int, int] = field(default_factory=dict)  # the low 32 bits of the term in which each step was made
     staleness_steps_max: int = 0
     buffer_excess_bytes: int = 0  # the most that a buffer held above `buffer_bytes`
     interim_count: int = 0
@@ -64,7 +64,7 @@ def replay_lineage(plan: Plan, stage: int, lineage: Lineage, seen: Mapping[Commi
     applied, fed_back = BitMap.deserialize(first.applied), BitMap.deserialize(first.fed_back)
     interim = BitMap.deserialize(first.interim)
     step, sequence, feedback_step = first.step, first.sequence, first.feedback_step
-    lineage.terms[step] = first.weights_term
+    lineage.terms[step] = first.weights_term % 2**32
     for block in lineage.blocks:
         name = f"stage {stage}, commit {tuple(block.id)}"
         for record in block.records:
@@ -72,7 +72,7 @@ def replay_lineage(plan: Plan, stage: int, lineage: Lineage, seen: Mapping[Commi
             if (record.step, record.sequence) != (step, sequence):
                 yield "P1", f"{name}: step and sequence are {record.step, record.sequence}; expected {step, sequence}"
             if record.applied:
-                lineage.terms[step] = block.weights_term
+                lineage.terms[step] = block.weights_term % 2**32
             if record.applied and plan.has_predictor(stage):
                 staleness_steps = step - record.used_feedback_step
                 lineage.staleness_steps_max = max(lineage.staleness_steps_max, staleness_steps)

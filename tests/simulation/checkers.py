@@ -257,7 +257,7 @@ class FeedbackChecker:
             counted |= 1 << gradient.batch
 
     def _check_tags(self, stage, gradient, tags):
-        expected = [(state.weights_term, state.step) for state in gradient.lineage]
+        expected = [(state.weights_term % 2**32, state.step) for state in gradient.lineage]
         if tags != expected or len(tags) != self._plan.stage_count - stage:
             raise Violation(
                 "P2", f"the gradient of batch {gradient.batch} at stage {stage} has tags {tags}, not {expected}"

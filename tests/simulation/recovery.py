@@ -27,6 +27,10 @@ class RecoveryHost:
     def now(self):
         return self._process.now
 
+    @property
+    def wall_time(self):
+        return 1.8e9 + self._cluster.scheduler.now
+
     def log_event(self, text, level="info"):
         self._cluster.print_trace(self._process.address, text)
 

@@ -7,7 +7,6 @@ from random import Random
 
 from kinetic.monitor.audit.auditor import audit_records
 from kinetic.monitor.audit.footprint import Footprint
-from kinetic.protocol.records import UNCOMMITTED_TERMS_MAX
 from kinetic.protocol.replica.buffer import count_attempt_bytes
 from tests.monitor_support import encode_segment
 from tests.simulation.checkers import has_overlap
@@ -458,7 +457,7 @@ def _run_job_and_restores(random, is_tracing):
         statistics["passes of standbys"] += cluster.standby_pass_counts.total()
         statistics["checkpoints"] += len(cluster.checkpoints)
         statistics["failovers"] += sum(
-            (item.term - 1) % UNCOMMITTED_TERMS_MAX for item in cluster.commit_records.values() if not item.is_vacant
+            item.term - item.epoch - 1 for item in cluster.commit_records.values() if not item.is_vacant
         )
         statistics["simulated seconds"] += round(cluster.scheduler.now)
         if not cluster.checkpoints or random.random() < 0.4:

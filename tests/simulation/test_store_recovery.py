@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from kinetic.errors import KineticError
 from kinetic.protocol import records
-from kinetic.protocol.recovery import coordinator, selection, verification
+from kinetic.protocol.recovery import epochs, selection, verification
 from kinetic.protocol.recovery.state import STATUS_KEY, DiskState, decode_status
 from kinetic.protocol.roster import ROSTER_KEY, compute_quorum
 from kinetic.protocol.stage import commit_record_writer, election, leader
@@ -268,7 +268,7 @@ def test_job_starts_although_its_first_leaders_cannot_reach_each_other(seed):
 
 
 def limit_uncommitted_terms(monkeypatch, count):
-    for module in (records, coordinator, election, leader):
+    for module in (records, epochs, election, leader):
         monkeypatch.setattr(module, "UNCOMMITTED_TERMS_MAX", count)
 
 

@@ -3,6 +3,7 @@
 import errno
 import os
 import shutil
+from functools import partial
 from io import FileIO
 
 import msgspec
@@ -26,7 +27,9 @@ from kinetic.protocol.records import (
     RecordBlock,
     StageState,
     get_commit_record_key,
+    get_short_term,
 )
+from kinetic.protocol.recovery.epochs import is_epoch_unused, select_epoch
 from kinetic.protocol.recovery.witness import StoreRollbackError
 from kinetic.protocol.version_format import encode_block
 from kinetic.storage import disk_state
@@ -138,22 +141,66 @@ def empty_store(run):
     run.store.unfenced.swap_record(JOB_KEY, 0, encode_job(run.job))
 
 
-@pytest.mark.parametrize("recovery_count", [1, 3])
-def test_restored_job_shares_no_commit_id_with_a_lost_history_that_has_had_recoveries(run, recovery_count):
+def recover_once(run):
+    assert run.recover().is_recovered
+
+
+def recover_three_times(run):
+    for _ in range(3):
+        recover_once(run)
+
+
+def restore_all_disks(run):
+    shutil.rmtree(run.path / "workers")
+    shutil.copytree(run.path / "backup", run.path / "workers")
+    recover_once(run)
+
+
+def recover_with_copied_directory(run):
+    directory = run.get_directory("a")
+    shutil.copytree(directory.rename(run.path / "original"), directory)
+    recover_once(run)
+
+
+def recover_with_accepted_loss(run):
+    for name in "abd":
+        shutil.rmtree(run.get_directory(name))
+    assert run.recover(accepts_loss=True).is_recovered
+
+
+LOST_HISTORIES = [
+    recover_once,
+    recover_three_times,
+    restore_all_disks,
+    recover_with_copied_directory,
+    recover_with_accepted_loss,
+]
+
+
+@pytest.mark.parametrize("lose_history", LOST_HISTORIES)
+def test_restored_job_shares_no_commit_id_with_a_lost_history_that_has_had_recoveries(run, lose_history):
     """Bug 953."""
-    lost, saved = restore_backup_without_one_disk(run, lambda: [run.recover() for _ in range(recovery_count)])
+    lost, saved = restore_backup_without_one_disk(run, partial(lose_history, run))
     segments = [path.read_bytes() for path in run.path.glob("workers/*/records/*")]
     assert lost.id < saved.id and not BlockIndex(run.path / "spool", segments).conflicts
     assert lost.sha256 in check_returned_disk(run, "c")[1]
     assert run.open_disk("c").epoch <= run.read_record(0).epoch
 
 
-@pytest.mark.parametrize("recovery_count", [1, 3])
-def test_empty_store_continues_a_restored_job_although_a_disk_has_the_lost_history(run, recovery_count):
+@pytest.mark.parametrize("lose_history", LOST_HISTORIES)
+def test_empty_store_continues_a_restored_job_although_a_disk_has_the_lost_history(run, lose_history):
     """Bug 953."""
-    _, saved = restore_backup_without_one_disk(run, lambda: [run.recover() for _ in range(recovery_count)])
+    _, saved = restore_backup_without_one_disk(run, partial(lose_history, run))
     empty_store(run)
     assert run.recover(accepts_loss=True).is_recovered and run.read_record(0).commit.sha256 == saved.sha256
+
+
+@pytest.mark.parametrize("wall_time", [None, 0.0, 1.7e9, 1.9e9, 1e15])
+def test_epoch_exceeds_both_halves_of_every_term_at_any_wall_time(wall_time):
+    terms = [select_epoch([0], 1.8e9) + 5, 7 * UNCOMMITTED_TERMS_MAX + 1]
+    epoch = select_epoch(terms, wall_time)
+    assert max(terms) < epoch < 2**63 and get_short_term(epoch) == 9 * UNCOMMITTED_TERMS_MAX
+    assert is_epoch_unused(epoch, terms) and not is_epoch_unused(epoch, [*terms, 8 * UNCOMMITTED_TERMS_MAX + 1])
 
 
 @pytest.mark.parametrize("has_missed_recovery", [False, True])

@@ -23,7 +23,7 @@ BRANCH_LOG_PREFIX = "branches/"
 
 # A version tag is (term, step). A true gradient carries one per stage, from its own boundary to the last stage.
 TAG = struct.Struct("<II")
-TERM_MAX = 2**32 - 1
+TERM_MAX = 2**32 - 1  # of a short term; see `get_short_term`
 # Fewer terms than this follow a stage's last commit, so a recovery can skip every term that it has not seen.
 UNCOMMITTED_TERMS_MAX = 10_000
 
@@ -33,6 +33,11 @@ LOADING_REASON = "loading the model"  # a `pause_reason`
 Pause = Literal["leader", "buffer", "staleness", "feedback", "stranded", "window"]
 
 LAG_SLOWDOWN = 2.0  # a replica is slow, and a stage lags, from this many times its usual time for a batch
+
+
+def get_short_term(term: int) -> int:
+    """Return the low 32 bits, which identify and order the terms of one history; see `recovery.epochs`."""
+    return term & TERM_MAX
 
 
 def get_commit_record_key(stage: int) -> str:

@@ -45,6 +45,10 @@ class ThreadedHost:
     def now(self) -> float:
         return time.monotonic()
 
+    @property
+    def wall_time(self) -> float:
+        return time.time()
+
     def log_event(self, text: str, level: Literal["info", "warning"] = "info") -> None:
         logger.log(logging.WARNING if level == "warning" else logging.INFO, "%s", text)
 

@@ -5,7 +5,7 @@ from typing import IO
 import msgspec
 
 from kinetic.job.record import Job
-from kinetic.protocol.records import TAG, RecordBlock
+from kinetic.protocol.records import TAG, RecordBlock, get_short_term
 
 _FORMAT_VERSION = 1
 
@@ -30,9 +30,9 @@ class RecordWriter:
             self._write_line(
                 type="step" if record.applied else "feedback",
                 stage=block.stage,
-                term=block.id.term,
+                term=get_short_term(block.id.term),
                 commit=block.id.number,
-                weights_term=block.weights_term,
+                weights_term=get_short_term(block.weights_term),
                 step=record.step,
                 sequence=record.sequence,
                 applied=[microbatch for batch in record.applied for microbatch in plan.get_microbatch_ids(batch)],

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from kinetic.monitor.audit.report import Findings
 from kinetic.protocol.plan import Plan
-from kinetic.protocol.records import TAG
+from kinetic.protocol.records import TAG, get_short_term
 from kinetic.protocol.tag_format import TagMatrix, parse_tags, unpack_tags
 from kinetic.protocol.version_format import StoredBlock, unpack_block
 
@@ -24,20 +24,24 @@ _UINT32_MAX = np.iinfo(np.uint32).max
 
 
 class SavedVersions:
-    """The term of one stage's saved weights at each step. No term after `newest_term` has unsaved steps."""
+    """The term of one stage's saved weights at each step. No term after `newest_term` has unsaved steps.
+
+    It stores short terms, as the tags do.
+    """
 
     def __init__(self, saved_step: int, newest_term: int) -> None:
-        self._newest_term = newest_term
+        self._newest_term = get_short_term(max(0, newest_term))
         self._terms = np.full(saved_step + 2, -1)  # the last element stands for every step beyond `saved_step`
         self._adoptions: list[tuple[range, range]] = []  # terms, and the saved steps from which they may have started
 
     def set_term(self, step: int, term: int) -> None:
         if 0 <= step < len(self._terms) - 1:
-            self._terms[step] = term
+            self._terms[step] = get_short_term(term)
 
     def add_adoption(self, terms: range, parent_step: int, step: int) -> None:
         """A recovery has adopted `step`. If that was not acknowledged, `terms` have continued from `parent_step`."""
-        self._adoptions.append((terms, range(parent_step, step + 1)))
+        short_terms = range(get_short_term(terms.start), get_short_term(terms.stop))
+        self._adoptions.append((short_terms, range(parent_step, step + 1)))
 
     def mark_unknown(self, first_step: int, last_step: int) -> None:
         self._terms[:-1][first_step : last_step + 1] = _UNKNOWN_TERM

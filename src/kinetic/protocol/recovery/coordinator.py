@@ -19,7 +19,6 @@ from typing import Any, NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from kinetic.errors import KineticError
 from kinetic.protocol.host import CopyRequest, CopyResult, Guard, Records
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.procedures import (
@@ -32,8 +31,6 @@ from kinetic.protocol.procedures import (
     swap_record,
 )
 from kinetic.protocol.records import (
-    TERM_MAX,
-    UNCOMMITTED_TERMS_MAX,
     Commit,
     CommitId,
     CommitRecord,
@@ -44,6 +41,7 @@ from kinetic.protocol.records import (
     get_commit_record_key,
 )
 from kinetic.protocol.recovery.common_cut import set_common_cut
+from kinetic.protocol.recovery.epochs import is_epoch_unused, select_epoch
 from kinetic.protocol.recovery.late_disks import exclude_outranked_branches, list_restarts
 from kinetic.protocol.recovery.selection import Selection, continues_record, select_versions
 from kinetic.protocol.recovery.state import (
@@ -68,8 +66,6 @@ _TAKEOVER_TIMEOUTS = 2  # a coordinator whose status is unchanged for this many 
 _POLL_SECONDS_PER_WORKER = 0.002  # bounds the requests of all waiting workers together
 # Each failed attempt uses up terms, so after this many they are a minute or more apart.
 _QUICK_ATTEMPT_COUNT, _SLOW_ATTEMPT_TIMEOUTS = 50, 60
-# A history that the job leaves may have had recoveries too. The job's ids exceed that history's after 127 of them.
-_SKIPPED_TERMS = 256 * UNCOMMITTED_TERMS_MAX
 _PROBED_HOST_COUNT = 16  # bounds the requests with which a worker looks for more disks than the coordinator reaches
 _TAKEOVER_KEY = -1  # among the stages whose copies are awaited
 NO_ADDRESS = "127.0.0.1:0"  # No process listens on port 0.
@@ -80,7 +76,7 @@ class _Survey(NamedTuple):
     selection: Selection
     reports: dict[str, DiskReport]  # by address
     stored: dict[int, CommitRecord]
-    term_max: int  # of everything that was seen
+    terms: set[int]  # all that were seen
     stored_roster: RosterRecord
 
 
@@ -111,7 +107,6 @@ class Coordinator:
         self._status_revision, self._status_changed_at = -1, math.inf
         self._probed_at, self._reaches_domains = math.inf, False  # see `_is_coordinator_isolated`
         self._attempt_count, self._marked_revision = 0, math.inf
-        self._has_skipped_terms = False  # Its later attempts start from that epoch.
         self.status = RecoveryStatus()
 
     async def await_epoch(self) -> int:
@@ -151,19 +146,17 @@ class Coordinator:
             await swap_record(self._host, STATE_KEY, revision, value, self._list_guards())
             self._host.log_event(f"{len(survey.reports)} disks have confirmed the store")
             return state.epoch
-        # The second interval covers the commits that leaders of the old store make until the disks are fenced.
-        epoch = (max(state.epoch, survey.term_max) // UNCOMMITTED_TERMS_MAX + 2) * UNCOMMITTED_TERMS_MAX
-        if epoch + UNCOMMITTED_TERMS_MAX > TERM_MAX:
-            raise KineticError(f"the job has used all {TERM_MAX} terms; start a new run from a checkpoint")
-        if not self._has_skipped_terms and _may_leave_history(survey) and epoch + _SKIPPED_TERMS < TERM_MAX // 2:
-            epoch, self._has_skipped_terms = epoch + _SKIPPED_TERMS, True
+        wall_time = self._host.wall_time if _may_leave_history(survey) else None
+        epoch = select_epoch([state.epoch, *survey.terms], wall_time)
+        if wall_time is not None:  # Any later recovery then reads a later second.
+            await await_call(partial(self._host.call_later, 1 - wall_time % 1))
         self._attempt_count += 1
         state = replace(state, epoch=epoch)
         revision = await swap_record(self._host, STATE_KEY, revision, msgspec.json.encode(state), self._list_guards())
         self._state = state
         if not (survey := await self._survey_disks(epoch, accepted_risks)):
             return None
-        if survey.term_max + UNCOMMITTED_TERMS_MAX > epoch:
+        if not is_epoch_unused(epoch, survey.terms):
             raise StepError("a disk has a later term than the first survey found")
         await self._rebuild_store(survey, epoch)
         await swap_record(
@@ -294,7 +287,7 @@ class Coordinator:
         terms = [record.term for record in stored.values()] + [report.epoch for report in reports.values()]
         terms += [commit_id.term for report in reports.values() for _, commit_id in report.file_ids]
         terms += [commit_id.term for report in reports.values() for commit_id in report.logged_ids.values()]
-        return _Survey(selection, reports, stored, max(terms), roster)
+        return _Survey(selection, reports, stored, set(terms), roster)
 
     async def _rebuild_store(self, survey: _Survey, epoch: int) -> None:
         selection, reported_hosts = survey.selection, {item.worker_id: item.host for item in survey.reports.values()}

@@ -133,6 +133,10 @@ class DiskReport(Struct, frozen=True, array_like=True):
 
 
 class RecoveryHost(InspectingHost, Protocol):
+    @property
+    def wall_time(self) -> float:
+        """Unix time in seconds; see `epochs`."""
+
     def check_trust(self, on_result: Callable[[bool | None], None]) -> None:
         """The result is whether `TRUSTED_PROCESS` holds in any process of the store, or None without an answer."""
 

@@ -21,7 +21,7 @@ from kinetic.protocol.context import Context
 from kinetic.protocol.invariants import require_empty
 from kinetic.protocol.ledger import EMPTY_IDS, Ledger
 from kinetic.protocol.messages import Backward, Kind, Route, Sync
-from kinetic.protocol.records import TAG, Pause, ReplicaReport
+from kinetic.protocol.records import TAG, Pause, ReplicaReport, get_short_term
 from kinetic.protocol.replica.attempt import Attempt, Version
 from kinetic.protocol.replica.buffer import Buffer, Spill
 from kinetic.protocol.replica.contributor import Contributor
@@ -439,7 +439,7 @@ class Replica:
             return
         if self._is_last:
             attempt.is_complete_downstream = True
-            attempt.tags = TAG.pack(attempt.weights_term, attempt.weights_step)
+            attempt.tags = TAG.pack(get_short_term(attempt.weights_term), attempt.weights_step)
             self._release_gradient(attempt, attempt.output)
             return
         self._outbox.submit_attempt(attempt)
@@ -451,7 +451,7 @@ class Replica:
     def _handle_gradient(self, attempt: Attempt, message: Backward) -> None:
         if message.tags is not None:
             attempt.gradient, attempt.output = message.gradient, b""
-            attempt.tags = TAG.pack(attempt.weights_term, attempt.weights_step) + message.tags
+            attempt.tags = TAG.pack(get_short_term(attempt.weights_term), attempt.weights_step) + message.tags
             if self._has_predictor and self._plan.lead_fraction_max:
                 backlog_steps = self._outbox.measure_lasting_backlog(attempt.step)
                 self._contributor.backlog_steps = max(message.backlog_steps, backlog_steps)
