@@ -8,6 +8,6 @@
 
 **Fix.** Only a machine with a roster confirms a stop. Any other waits, for up to 5 minutes, until the stop is cleared or confirmed.
 
-**Limit.** A machine with a roster that has missed the resume, and starts first, still confirms the old stop.
+**Limit.** A machine with a roster that has missed the resume, and starts first, still confirmed the old stop ([bug 910](910-machine-confirms-restored-stop.md)).
 
-**Test.** `test_clients_believe_the_stop_of_a_restarted_etcd_once_a_machine_does`. **Cost.** One read at the start of such a machine.
+**Test.** `test_clients_believe_the_stop_of_a_restarted_etcd_once_the_roster_does`. **Cost.** One read at the start of such a machine.

@@ -6,4 +6,8 @@
 
 **Cause.** The [branch log](../branches.md) has the newest 4,096 branches. Nothing relates an older file to the job's history, so the disk keeps and reports it.
 
-**Test.** The `xfail` test in `tests/known_bugs/test_recovery_limits.py` uses a log of 64 branches and an absence of 96. No fix was tried.
+**The bound.** With the real log, a disk deletes its ancestors without a warning after 4,095 branches, and warns after 4,096. If no holder's check has logged them, the counts are 31 and 32.
+`tests/unit/test_missed_versions.py` has the lower counts, and `tests/known_bugs/test_recovery_limits.py` the higher ones as `xfail` tests. They include the cases that `test_ancestors_are_not_reported_after_any_number_of_branches` had before the log.
+
+**Why no bounded log suffices.** A late disk may end at any branch, and whether its file is an ancestor depends on where the job left that branch. So the answer needs one entry for each branch since the disk left, and nothing bounds that time.
+Without the entry, the disk can delete lost steps silently (bug 720) or warn of ancestors, and it does the second. A log in pages, without a limit, would end the warning after 4,096 branches but not that after a gap. It was not built.

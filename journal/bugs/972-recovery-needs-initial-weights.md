@@ -10,4 +10,4 @@
 
 **Test.** `test_machine_needs_no_initial_weights_while_the_store_is_rebuilt`. **Cost.** One read at a machine's start.
 
-**Not fixed.** By reading, `require_finished_job` also believes such a store, so a finished job whose data is deleted cannot rebuild an empty etcd.
+**The same mistake elsewhere.** `require_finished_job` also believed such a store ([bug 911](911-finished-job-needs-data.md)).

@@ -10,7 +10,8 @@ import pytest
 
 from kinetic import api
 from kinetic.errors import ConfigError, DataError, JobNotStartedError, StoreUnavailableError
-from tests.cluster.support import THROTTLED, assert_refusal, wait_until
+from tests.cluster.support import THROTTLED, assert_refusal, run_command, wait_until
+from tests.cluster.test_store_recovery import create_cluster_job, etcd  # noqa: F401 (fixtures)
 
 
 @pytest.fixture
@@ -120,3 +121,36 @@ def test_worker_joins_after_the_link_to_the_start_checkpoint_is_removed(create_j
     wait_until(lambda: machine.process.poll() or len(job.run.read_workers()) == 2)
     assert machine.process.poll() is None, machine.read_output()
     job.wait_for_progress()
+
+
+def restart_without_data_or_store(job, machine, data_directory, etcd):  # noqa: F811
+    machine.kill_group()
+    shutil.rmtree(data_directory)
+    etcd.replace_data(None)
+    machine = job.start_worker("a", "--processes", 2)
+    wait_until(lambda: machine.process.poll() is not None or "rebuilt from" in machine.read_output())
+    assert "rebuilt from" in machine.read_output()
+    return machine
+
+
+def test_finished_job_rebuilds_an_empty_store_without_its_data(create_cluster_job, shard_settings, etcd):  # noqa: F811
+    """Bug 911."""
+    job = create_cluster_job(shard_settings, microbatch_count=64)
+    machine = job.start_worker("a", "--processes", 2)
+    job.wait_for_commit_records(lambda records: job.run.is_complete(records))
+    machine = restart_without_data_or_store(job, machine, shard_settings["data.path"], etcd)
+    result = run_command("checkpoint", job.job_file, "--final", "-o", job.directory / "final")
+    assert result.returncode == 0, result.stderr
+    wait_until(lambda: "The job has finished" in machine.read_output(), machine.read_output)
+    assert machine.process.poll() is None
+
+
+def test_unfinished_job_reports_its_missing_data_after_the_recovery(create_cluster_job, shard_settings, etcd):  # noqa: F811
+    """Bug 911."""
+    job = create_cluster_job(shard_settings)
+    machine = job.start_worker("a", "--processes", 2)
+    job.wait_for_progress()
+    machine = restart_without_data_or_store(job, machine, shard_settings["data.path"], etcd)
+    assert machine.wait_for_exit() == 1
+    message = machine.read_output().splitlines()[-1]
+    assert message.startswith("Error: ") and str(shard_settings["data.path"]) in message

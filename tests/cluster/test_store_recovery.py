@@ -180,7 +180,7 @@ def test_running_job_restores_a_job_record_that_no_disk_has(create_cluster_job, 
     assert_job_continues(job, saved_records)
 
 
-def test_clients_believe_the_stop_of_a_restarted_etcd_once_a_machine_does(create_cluster_job, etcd, tmp_path):
+def test_clients_believe_the_stop_of_a_restarted_etcd_once_the_roster_does(create_cluster_job, etcd, tmp_path):
     job = create_cluster_job({"cluster.replicas": 1})
     wait_for_roster(job, machines := start_machines(job, "ab"))
     stop_job(job, machines)
@@ -188,8 +188,28 @@ def test_clients_believe_the_stop_of_a_restarted_etcd_once_a_machine_does(create
     spare = job.start_worker("spare")  # Bug 1020: it can neither believe nor confirm the stop.
     wait_until(lambda: "may lack a later resume" in spare.read_output(), spare.read_output)
     assert api.get_status(job.job_file).state != "stopped"
-    assert job.start_worker("a").wait_for_exit() == 0 and spare.wait_for_exit() == 0
+    assert job.start_worker("a").wait_for_exit() == 0 and api.get_status(job.job_file).state != "stopped"
+    assert job.start_worker("b").wait_for_exit() == 0 and spare.wait_for_exit() == 0
     assert api.get_status(job.job_file).state == "stopped"
+
+
+def test_machine_that_has_missed_a_resume_confirms_no_restored_stop(create_cluster_job, etcd, tmp_path):
+    """Bug 910."""
+    job = create_cluster_job({"cluster.replicas": 1})
+    wait_for_roster(job, machines := start_machines(job, "ab"))
+    saved_records = stop_job(job, machines)
+    snapshot = etcd.save_data(tmp_path / "snapshot")
+    api.resume_run(job.job_file)
+    machine = job.start_worker("a")
+    wait_until(lambda: len({path.read_bytes() for path in job.directory.glob("**/job.json")}) == 2, machine.read_output)
+    machine.kill_group()
+    etcd.replace_data(snapshot)
+    assert job.start_worker("b").wait_for_exit() == 0
+    assert api.get_status(job.job_file).state != "stopped"
+    job.start_worker("a")
+    wait_until(lambda: not job.run.read_control().is_stopped)
+    job.start_worker("b")
+    assert_job_continues(job, saved_records)
 
 
 def test_machines_rebuild_an_empty_etcd_without_their_start_checkpoint(create_cluster_job, create_job, etcd, tmp_path):

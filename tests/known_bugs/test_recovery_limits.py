@@ -2,8 +2,8 @@
 
 import pytest
 
-from kinetic.job.recovery import rollback
-from kinetic.protocol import lineage
+from kinetic.protocol.lineage import BRANCH_COUNT, LOGGED_BRANCH_COUNT
+from kinetic.protocol.records import UNCOMMITTED_TERMS_MAX
 from tests.known_bugs.support import PromiseError, check_promise
 from tests.simulation.copies import destroy_disks
 from tests.simulation.departures import remove_machines
@@ -12,12 +12,15 @@ from tests.simulation.model import Violation
 from tests.simulation.progress import run_for
 from tests.simulation.runs import finish_job, start_training
 from tests.simulation.scenario import create_cluster
-from tests.simulation.test_rollbacks import resume_on_a_memory_snapshot, start_machines, start_stage
+from tests.simulation.test_backprop import restart_without_pin
+from tests.simulation.test_rollbacks import lose_power, resume_on_a_memory_snapshot, start_machines, start_stage
 from tests.simulation.test_store_recovery import list_holders, read_risks, stop_machines
 from tests.unit.test_directory_recovery import RunDirectory, check_returned_disk
 from tests.unit.test_missed_versions import (
     fork_history,
+    log_branches,
     start_branches,
+    write_ancestors,
     write_blocks,
     write_branch,
 )
@@ -55,6 +58,16 @@ def test_job_continues_from_every_saved_step_after_snapshots_of_the_store_and_tw
 def test_late_disk_keeps_a_single_lost_commit_although_it_has_failed_before_the_announcement(tmp_path):
     fork_history(run := RunDirectory(tmp_path), 2, [20], 3, [21, 31])
     check_promise(check_returned_disk(run, "c")[1], "the disk has deleted the version")
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 720: a version names few of its ancestors' nonces")
+def test_late_disk_keeps_a_lost_commit_that_a_restored_leader_has_repeated_before_another(tmp_path):
+    (root,) = write_branch(run := RunDirectory(tmp_path), None, 1, [10], "abc")
+    (lost,) = write_branch(run, root, 1, [20], "c", is_new=False)
+    run.open_disk("c").record_acknowledgement(0, lost.id)
+    repeated = write_branch(run, root, 1, [20, 30], "ab", is_new=False)
+    run.write_record(0, write_branch(run, repeated[-1], 1, [40], "ab")[-1])
+    check_promise(check_returned_disk(run, "c")[1] == [lost.sha256], "the disk has deleted the version")
 
 
 @pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 912: a step record block names no branch")
@@ -120,10 +133,63 @@ def test_last_partial_step_closes_soon_after_a_hung_pass():
 
 
 @pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 1190: ancestors precede the branch log")
-def test_disk_reports_no_ancestor_after_more_branches_than_the_log_has(tmp_path, monkeypatch):
-    for module in (lineage, rollback):
-        monkeypatch.setattr(module, "LOGGED_BRANCH_COUNT", 2 * lineage.BRANCH_COUNT)
-    commit = write_branch(run := RunDirectory(tmp_path), None, 1, [10, 20], "abc")[-1]
-    start_branches(run, commit, 3 * lineage.BRANCH_COUNT)
+def test_disk_reports_no_ancestor_after_more_branches_than_the_log_has(tmp_path):
+    log_branches(run := RunDirectory(tmp_path), write_ancestors(run, has_lineage=True), LOGGED_BRANCH_COUNT)
     warning, _ = check_returned_disk(run, "c")
     check_promise(warning is None, f"the disk warns: {warning}")
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 1190: without a check, the branch log has a gap")
+@pytest.mark.parametrize("has_lineage", [False, True])
+@pytest.mark.parametrize("branch_count", [BRANCH_COUNT, BRANCH_COUNT + 1, 3 * BRANCH_COUNT])
+def test_disk_reports_no_ancestor_after_branches_that_no_holder_has_logged(tmp_path, branch_count, has_lineage):
+    start_branches(run := RunDirectory(tmp_path), write_ancestors(run, has_lineage), branch_count, has_checks=False)
+    warning, _ = check_returned_disk(run, "c")
+    check_promise(warning is None, f"the disk warns: {warning}")
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 504: the last copy may be a snapshot")
+@pytest.mark.parametrize(("replica_count", "lost_count"), [(3, 1), (5, 2)])
+def test_power_failure_that_leaves_a_copy_of_every_version_needs_no_operator(replica_count, lost_count):
+    cluster = lose_power(0, replica_count, lost_count, restarts_store=True)
+    cluster.scheduler.run_for(30)
+    check_promise(cluster.statistics["recoveries"], f"the recovery waits: {read_risks(cluster)}")
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 520: an exact replay needs the lost pin")
+def test_backprop_continues_without_the_operator_after_the_loss_of_its_common_cut():
+    cluster, _ = restart_without_pin(1, loses_store=True)
+    check_promise(cluster.statistics["recoveries"], f"the recovery waits: {read_risks(cluster)}")
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 1070: a full disk cannot be fenced")
+def test_workers_with_full_disks_start_although_one_machine_is_missing():
+    def run_job(has_full_disks):
+        cluster = start_stage(5, durable_copies=3)
+        stop_machines(cluster, cluster.machines)
+        for machine in cluster.machines:
+            machine.disk.is_full = has_full_disks
+        start_machines(cluster, cluster.machines[1:])
+        cluster.scheduler.run_for(10)
+        return all(process.epoch is not None for process in cluster.get_processes())
+
+    assert run_job(has_full_disks=False)
+    check_promise(run_job(has_full_disks=True), "no worker has left the recovery after 10 s")
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 1072: a disk's later epoch starts no recovery")
+def test_job_continues_after_a_recovery_in_another_store_has_fenced_its_only_copy():
+    def run_job(is_forced):
+        cluster = start_stage(2, durable_copies=1)
+        leader, other = cluster.get_leader(0), cluster.find_machine(0, is_leader=False)
+        assert list_holders(cluster, 0) == [leader]
+        stop_machines(cluster, [leader])
+        leader.disk.state = leader.disk.state.raise_epoch(2 * UNCOMMITTED_TERMS_MAX)
+        cluster.start_process(leader)
+        if is_forced:
+            other.process.force_recovery()
+        cluster.scheduler.run_for(30)
+        return leader.process is not None and leader.process.epoch is not None
+
+    assert run_job(is_forced=True)
+    check_promise(run_job(is_forced=False), "the holder's worker has not joined the job after 30 s")

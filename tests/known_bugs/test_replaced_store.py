@@ -1,18 +1,14 @@
 """Open bugs of a cluster whose etcd is emptied or restored."""
 
-import shutil
-
 import pytest
 
 from kinetic import api
 from tests.cluster.support import stop_processes, wait_until
-from tests.cluster.test_deleted_inputs import shard_settings  # noqa: F401 (a fixture)
 from tests.cluster.test_store_recovery import (  # noqa: F401 (fixtures)
     create_cluster_job,
     etcd,
     kill_machines,
     start_machines,
-    stop_job,
     wait_for_roster,
 )
 from tests.known_bugs.support import PromiseError, check_promise
@@ -46,31 +42,3 @@ def test_status_of_a_restored_store_shows_no_older_counter(running_job, etcd, tm
     status = api.get_status(job.job_file)
     assert "must be rebuilt" in status.reason
     check_promise(status.saved_microbatches >= saved_count, f"{status.saved_microbatches} after {saved_count}")
-
-
-@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 910: a machine that missed a resume confirms the stop")
-def test_machine_that_has_missed_a_resume_confirms_no_restored_stop(running_job, etcd, tmp_path):  # noqa: F811
-    job, machines = running_job
-    stop_job(job, machines)
-    snapshot = etcd.save_data(tmp_path / "snapshot")
-    api.resume_run(job.job_file)
-    machine = job.start_worker("a")
-    wait_until(lambda: len({path.read_bytes() for path in job.directory.glob("**/job.json")}) == 2, machine.read_output)
-    machine.kill_group()
-    etcd.replace_data(snapshot)
-    machine = job.start_worker("b")
-    wait_until(lambda: machine.process.poll() is not None or "may lack a later resume" in machine.read_output())
-    check_promise(api.get_status(job.job_file).state != "stopped", "clients believe the stop before the resume")
-
-
-@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 911: an empty store shows no finished job")
-def test_finished_job_rebuilds_an_empty_store_without_its_data(create_cluster_job, shard_settings, etcd):  # noqa: F811
-    job = create_cluster_job(shard_settings, microbatch_count=64)
-    machine = job.start_worker("a", "--processes", 2)
-    job.wait_for_commit_records(lambda records: job.run.is_complete(records))
-    machine.kill_group()
-    shutil.rmtree(shard_settings["data.path"])
-    etcd.replace_data(None)
-    machine = job.start_worker("a", "--processes", 2)
-    wait_until(lambda: machine.process.poll() is not None or "rebuilt from" in machine.read_output())
-    check_promise(machine.process.poll() is None, machine.read_output())

@@ -67,14 +67,17 @@ class ForkChecker:
             self.kept_files.add(data)
 
 
-def run_with_fork(seed):
-    """Two of a stage's machines continue alone, and then the others do, from a memory snapshot of the store."""
+def run_with_fork(seed, *, may_end_early=True, has_long_absence=False):
+    """Two of a stage's machines continue alone, and then the others do, from a memory snapshot of the store.
+
+    With `may_end_early`, a third of the seeds lose only one commit. A tenth have a long absence in any case.
+    """
     random = Random(seed)
     settings = {"stage_count": 1, "replica_count": random.randint(4, 6), "microbatch_count": 10**5}
     run_for(cluster := start_training(create_cluster(seed, **settings)), 1 + random.random())
     may_lead = random.random() < 0.2  # Its followers then usually notice the rollback.
     late = random.sample([item for item in cluster.machines if may_lead or item is not cluster.get_leader(0)], 2)
-    file_count_max = random.choice([2, math.inf, math.inf])  # with that of the snapshot
+    file_count_max = random.choice([2 if may_end_early else math.inf, math.inf, math.inf])  # with the snapshot's
     late = list_holders(cluster, 0) if file_count_max == 2 else late  # A new leader would first commit without a step.
     absent = [machine for machine in cluster.machines if machine not in late]
     checker, records, seconds = ForkChecker(cluster), dict(cluster.store.records), random.uniform(2.5, 3.4)
@@ -95,7 +98,7 @@ def run_with_fork(seed):
             break
 
     delay_seconds, is_paused = random.choice([0.5, 3, 10, 20]), random.random() < 0.4
-    branch_count = BRANCH_COUNT + 4 if random.random() < 0.1 else 0
+    branch_count = BRANCH_COUNT + 4 if random.random() < 0.1 or has_long_absence else 0
     early_seconds, delay_seconds = restored_at - cluster.scheduler.now, delay_seconds + branch_count * _BRANCH_SECONDS
     for machine in late:
         if is_paused:

@@ -1,5 +1,7 @@
 """Bugs 501 and 720: a disk keeps and reports the saved steps of a branch that the job has left."""
 
+from collections import Counter
+
 import pytest
 
 from kinetic.protocol import lineage
@@ -14,6 +16,16 @@ SEEDS = range(6)
 
 def test_late_disks_keep_the_steps_that_an_unnoticed_rollback_has_lost():
     assert sum(run_with_fork(seed)["forks"] for seed in SEEDS)
+
+
+def test_late_disks_keep_the_steps_of_a_lost_history_that_lasts_until_the_rollback():
+    statistics = sum((run_with_fork(seed, may_end_early=False) for seed in SEEDS), Counter())
+    assert statistics["forks"] > statistics["single commits"]
+
+
+def test_late_disks_keep_the_lost_steps_after_more_branches_than_a_version_names():
+    runs = (run_with_fork(seed, may_end_early=False, has_long_absence=True) for seed in SEEDS)
+    assert any(statistics["long absences"] for statistics in runs)
 
 
 def test_checker_notices_disks_that_compare_only_commit_ids(monkeypatch):

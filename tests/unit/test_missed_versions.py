@@ -13,10 +13,10 @@ from msgspec.structs import replace
 from kinetic.job.fenced_store import FencedStore
 from kinetic.job.record import encode_job, read_job
 from kinetic.job.recovery.job_copies import restore_job_record
-from kinetic.job.recovery.rollback import check_disk, has_unsuperseded_versions, read_roster
+from kinetic.job.recovery.rollback import check_disk, has_unsuperseded_versions, read_records_for_disk, read_roster
 from kinetic.monitor.audit.block_index import BlockIndex
 from kinetic.protocol.host import CopyRequest
-from kinetic.protocol.lineage import BRANCH_COUNT, extend_lineage, get_commit_lineage
+from kinetic.protocol.lineage import BRANCH_COUNT, LOGGED_BRANCH_COUNT, extend_lineage, get_commit_lineage
 from kinetic.protocol.records import (
     BRANCH_LOG_PREFIX,
     JOB_KEY,
@@ -349,15 +349,45 @@ def test_old_pin_is_neither_moved_nor_reported_without_a_branch_log(run):
     assert run.get_version_path("c", 0, pin).exists()
 
 
+def write_ancestors(run, has_lineage):
+    """Return the newest version of disk "c"."""
+    if has_lineage:
+        return write_branch(run, None, 1, [10, 20], "abc")[-1]
+    return [run.write_version(0, (1, number), 10 * number, "abc", has_checksum=False) for number in (1, 2)][-1]
+
+
+def log_branches(run, commit, branch_count):
+    """Like `start_branches`, but disk "a" gets and checks only one commit in `BRANCH_COUNT - 1`."""
+    disk, lineage = run.open_disk("a"), get_commit_lineage(commit)
+    for count in range(1, branch_count + 1):
+        lineage = extend_lineage(lineage, CommitId(1 + count, 1), str(count), starts_branch=True)
+        if (branch_count - count) % (BRANCH_COUNT - 1) == 0 or count == BRANCH_COUNT // 2:
+            commit = run.write_version(0, lineage.id, 20 + count, "", lineage=lineage)
+            request = CopyRequest(0, commit.id, commit.sha256, ("source",), b"", None, ())
+            disk.write_version(request, run.version_data.pop(commit.sha256))
+            replace_record(run, replace(commit, locations=("a",)))
+            read_records_for_disk(disk, run.store, [0])
+
+
 @pytest.mark.parametrize("has_lineage", [False, True])
 @pytest.mark.parametrize("branch_count", [1, BRANCH_COUNT, BRANCH_COUNT + 1, 3 * BRANCH_COUNT])
 def test_ancestors_are_not_reported_after_any_number_of_branches(run, branch_count, has_lineage):
-    if has_lineage:
-        commit = write_branch(run, None, 1, [10, 20], "abc")[-1]
-    else:
-        commit = [run.write_version(0, (1, number), 10 * number, "abc", has_checksum=False) for number in (1, 2)][-1]
-    start_branches(run, commit, branch_count)
+    start_branches(run, write_ancestors(run, has_lineage), branch_count)
     assert check_returned_disk(run, "c") == (None, [])
+
+
+@pytest.mark.parametrize("has_lineage", [False, True])
+@pytest.mark.parametrize("branch_count", [1, BRANCH_COUNT - 1])
+def test_ancestors_are_not_reported_without_a_branch_log(run, branch_count, has_lineage):
+    """The higher counts are expected failures of bug 1190."""
+    start_branches(run, write_ancestors(run, has_lineage), branch_count, has_checks=False)
+    assert check_returned_disk(run, "c") == (None, [])
+
+
+@pytest.mark.parametrize("has_lineage", [False, True])
+def test_ancestors_are_not_reported_after_as_many_branches_as_the_log_holds(run, has_lineage):
+    log_branches(run, write_ancestors(run, has_lineage), LOGGED_BRANCH_COUNT - 1)
+    assert check_returned_disk(run, "c") == (None, []) and not run.open_disk("c").list_version_ids()
 
 
 @pytest.mark.parametrize("commit_count", [1, 2])

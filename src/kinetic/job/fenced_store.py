@@ -2,7 +2,7 @@
 
 import random
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence, Set
 from contextlib import contextmanager, suppress
 from functools import partial
 from typing import TypeVar
@@ -103,6 +103,16 @@ class FencedStore:
         """Let clients believe the stop or the failure of `resume_id` in an untrusted process of the store."""
         if not self.check_trust():
             self._send_request(partial(self.unfenced.add_process_key, self._get_stop_prefix(resume_id)))
+
+    def confirm_stop_for_disks(self, resume_id: str, worker_ids: Set[str], roster_ids: Collection[str]) -> None:
+        """Call `confirm_stop` once all of `roster_ids` have been among `worker_ids`. Any one may know of a resume."""
+        if worker_ids.isdisjoint(roster_ids) or self.check_trust():
+            return
+        prefixes = {name: f"{self._get_stop_prefix(resume_id)}{name}/" for name in roster_ids}
+        for worker_id in prefixes.keys() & worker_ids:
+            self._send_request(partial(self.unfenced.add_process_key, prefixes[worker_id]))
+        if all(self.unfenced.share_process_key(prefix, asks_all=False) for prefix in prefixes.values()):
+            self.confirm_stop(resume_id)
 
     @treat_rejection_as_outage()
     def is_stop_confirmed(self, resume_id: str) -> bool:

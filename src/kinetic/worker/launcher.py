@@ -23,7 +23,8 @@ from kinetic.job.fenced_store import FencedStore
 from kinetic.job.record import Job, read_job, require_same_credentials
 from kinetic.job.recovery.job_copies import restore_job_record
 from kinetic.job.recovery.local import assign_directories, list_used_directories
-from kinetic.job.recovery.operator import read_stored_job, recover_local_run
+from kinetic.job.recovery.operator import describe_recovery, read_stored_job, recover_local_run
+from kinetic.job.recovery.rollback import read_roster
 from kinetic.job.registration import (
     join_job,
     require_empty_disks,
@@ -179,12 +180,14 @@ class Machine:
                 _retry_store(lambda: _require_confirmed_stop(unfenced_store))
             checkpoint = _retry_store(open_checkpoint)  # The job record shows whether it is still needed.
             startup.enter_context(_retry_store(lambda: _announce_start(unfenced_store, config, directories, stage)))
-            can_train = True
+            can_train, deferred_error = True, None
             try:
                 job = _retry_store(lambda: join_job(unfenced_store, config, import_paths, checkpoint, directories))
             except DataError as error:
-                job = replace(require_finished_job(unfenced_store, error), config=config, import_paths=import_paths)
-                can_train = False
+                recovering_job = _retry_store(lambda: _find_recovering_job(unfenced_store, directories))
+                can_train, deferred_error = False, error if recovering_job else None
+                job = recovering_job or require_finished_job(unfenced_store, error)
+                job = replace(job, config=config, import_paths=import_paths)
             store = FencedStore(unfenced_store, job, is_worker=True)
             if stage is not None and not 0 <= stage < job.plan.stage_count:
                 raise ConfigError(f"--stage is {stage}; the job has stages 0 to {job.plan.stage_count - 1}")
@@ -208,6 +211,8 @@ class Machine:
                 while supervisor.poll() is None and not psutil.Process(supervisor.pid).children():
                     time.sleep(job.plan.heartbeat_seconds)
                 startup.close()  # From now on, each worker renews its own slot.
+                if deferred_error:
+                    _require_finished_job_after_recovery(store, supervisor, deferred_error, job.plan.heartbeat_seconds)
                 if (exit_code := supervisor.wait()) not in (ExitCode.STOPPED, ExitCode.EVACUATED):
                     self._confirm_stop(store, job)
                     _raise_failure(store)
@@ -217,8 +222,9 @@ class Machine:
         """Tell the clients of a restarted etcd that this machine's data directories know of no later resume."""
         with suppress(KineticError):
             control = read_control(store)[0]
-            if (control.is_stopped or control.failure) and _has_roster(self._list_directories()):
-                store.confirm_stop(job.resume_id)
+            if (control.is_stopped or control.failure) and (roster := read_roster(store)):
+                worker_ids = {item.worker_id for item in map(read_identity, self._list_directories()) if item}
+                store.confirm_stop_for_disks(job.resume_id, worker_ids, roster.hosts)
 
     @contextmanager
     def evacuate_on_interrupt(self) -> Iterator[None]:
@@ -293,6 +299,26 @@ def _has_roster(directories: list[Path]) -> bool:
     return any(state and state.roster for state in map(read_disk_state, directories))
 
 
+def _find_recovering_job(unfenced_store: GuardedStore, directories: list[Path]) -> Job | None:
+    """Return the stored job if only a recovery, which may need `directories`, can show whether it has finished."""
+    if not (_has_roster(directories) and (job := read_job(unfenced_store)[0])):
+        return None
+    return job if describe_recovery(FencedStore(unfenced_store, job, is_worker=True)) else None
+
+
+def _require_finished_job_after_recovery(
+    store: FencedStore, supervisor: "subprocess.Popen[bytes]", error: DataError, poll_seconds: float
+) -> None:
+    """Raise `error` unless the rebuilt store shows a finished job, or the workers exit first."""
+    logger.warning("The workers only rebuild the store, since: %s", error)
+    while supervisor.poll() is None:
+        with suppress(StoreUnavailableError):
+            if not describe_recovery(store):
+                require_finished_job(store, error)
+                return
+        time.sleep(poll_seconds)
+
+
 def _require_confirmed_stop(unfenced_store: GuardedStore) -> None:
     """Raise `StoreUnavailableError` for a stop that a restored store may have from before a resume."""
     if not (read_control(unfenced_store)[0].is_stopped and (job := read_job(unfenced_store)[0])):
@@ -300,8 +326,8 @@ def _require_confirmed_stop(unfenced_store: GuardedStore) -> None:
     store = FencedStore(unfenced_store, job, is_worker=False)
     if not (store.check_trust() or store.is_stop_confirmed(job.resume_id)):
         raise StoreUnavailableError(
-            "The store records a stop, but has restarted and may lack a later resume. Start a machine that has "
-            "served a stage, or run `kinetic stop` or `kinetic resume`."
+            "The store records a stop, but has restarted and may lack a later resume. Start the machines that "
+            "served the stages, or run `kinetic stop` or `kinetic resume`."
         )
 
 
