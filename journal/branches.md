@@ -24,7 +24,7 @@ that it started from. Two versions share their history up to an id exactly if bo
 
 Two histories stay on one branch only if one leader continues in both, so it was restored with its memory. It then misses the late
 machine, as a replica or as a holder, and starts a branch. Until then it repeats the lost ids, so each version has a nonce, and each branch names its parent's.
-A lost commit is still mistaken for an ancestor if that leader repeats its id, and makes another commit before the branch starts. By reading, that needs commits that were already queued, or a late disk that has joined the holders in the lost history only.
+A lost commit is still mistaken for an ancestor if that leader [repeats its id](#commits-that-a-restored-leader-repeats-720), and makes another commit before the branch starts.
 
 ## Options
 
@@ -74,6 +74,20 @@ on a timer. It decides only whether the job *continues from* the steps. Their fi
 In A, a leader writes a version to its disks, and they all fail before the swap. In B, they fail just after the swap, and the store is rolled back. The disks and the store are the same, and A happens at many
 failovers, so a warning would follow ordinary failures. The announcement limits B to the time from the swap to the holder's fsync. To remove it, clients would have to count a step as saved only after
 that fsync, which is a second round for each commit.
+
+Keeping such files without a warning was considered again. In a simulated stage of 3 replicas, some disk had a file beyond the store's commit in 7% of 5,000 samples, and in 9% with an fsync of 50 ms instead of 10.
+So a leader's failure leaves one that often, each may be B, and a disk that keeps them all fills up. One that keeps the newest few still deletes the others silently, and reserves a version's space for good.
+
+### Commits that a restored leader repeats (720)
+
+This case has a fix in principle, and none was built. By reading, it needs commits that were already queued, or a late disk that has joined the holders in the lost history only. The `xfail` test writes such files directly.
+
+| Option | Result |
+|---|---|
+| A commit that is queued behind another starts a branch | Counted in two simulated jobs of about 8 s: 12 of 59 commits were queued under `backprop`, and 4 of 63 behind a backlog, against 2 branches each. The log would then last for hours, not days (bug 1190), and the other case stays. |
+| Keep every file whose nonce the job's history does not name | A failed holder's last file is usually the parent of a branch's parent, and a repair's copy can be any commit. So ordinary failures would warn. |
+| Log every commit's nonce | It is exact, and grows by 4 bytes with each commit, for as long as any disk may return. |
+| For each disk, the id and nonce of the last commit that was announced to it | It is exact and bounded, if disks tell an announcement from their own check. The table must outlast failovers and recoveries, so it belongs in the version, which is written before its holders are known. Not tried. |
 
 ## Cost
 

@@ -214,7 +214,7 @@ Another model, which wrote none of them either, reviewed the changes of dc29a316
 |---|---|
 | `test_ancestors_are_not_reported_after_any_number_of_branches` | **Weaker**, like the product: it now needs a holder's periodic checks. Without them it fails from 32 branches on, and it stops short of the log's 4,096. Bug 1170 was in that gap. Since then, other tests cover 4,095 branches with checks and 31 without, and the old cases beyond those are `xfail` tests of bug 1190. |
 | The `xfail` tests of bugs 720 and 1065 | As strict. The old case of one lost commit remains, now on real disks. The cases of many branches and of a whole target pass as ordinary tests. |
-| `simulation/forks.py` | Its condition is stricter, since one announced commit counts. A third of the seeds now end the lost history early. Of CI's six, three fork, and none has a long absence. Since then, two further tests run those seeds without an early end, and with a long absence. |
+| `simulation/forks.py` | Its condition is stricter, since one announced commit counts. A third of the seeds now end the lost history early. Of CI's six, three fork, and none has a long absence. Since then, two further tests run those seeds without an early end, and with a long absence. Its checker finds the saved version by its checksum, also once every disk has deleted it. |
 | The simulated disk | It refuses more than before, as real disks do. But its branch log is never lost or behind, its writes ignore incomparable files, and it takes a file's name as a recorded acknowledgement of the parent. So it could not show bug 1170. |
 
 | Promise | Change |

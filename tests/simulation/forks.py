@@ -6,7 +6,7 @@ from random import Random
 from unittest.mock import Mock
 
 from kinetic.protocol.lineage import BRANCH_COUNT
-from kinetic.protocol.version_format import decode_version, select_unlisted_files
+from kinetic.protocol.version_format import compute_checksum, decode_version, select_unlisted_files
 from tests.simulation.faults import Faults
 from tests.simulation.model import Violation
 from tests.simulation.progress import run_for
@@ -28,7 +28,11 @@ class ForkChecker:
 
     def __init__(self, cluster):
         self._cluster, self.kept_files = cluster, set()
-        cluster.checkers.durability = Mock()
+        # A rollback can make the store name a version that every disk has deleted.
+        self._versions = {
+            compute_checksum(data): data for disk in cluster.disks.values() for data in disk.files.values()
+        }
+        cluster.checkers.durability = Mock(record_write=self._record_write)
         cluster.checkers.check_commit_record = cluster.checkers.check_step = lambda *_: None
         cluster.roster_checker = Mock()
         self._prune_disks()
@@ -36,11 +40,13 @@ class ForkChecker:
     def is_lost(self, data):
         """Return whether the saved version is no descendant of the version in `data`."""
         state, commit = self._load_state(data), self._cluster.commit_records[0].commit
-        files = (disk.files.get((0, commit.id)) for disk in map(self._cluster.disks.get, commit.locations))
-        ancestor = self._load_state(next(filter(None, files)))
+        ancestor = self._load_state(self._versions[commit.sha256])
         while ancestor not in (None, state):
             ancestor = ancestor.parent
         return ancestor is None
+
+    def _record_write(self, _disk, request, data, _deleted_keys):
+        self._versions[request.sha256] = data
 
     def _load_state(self, data):
         return self._cluster.registry.load_state(decode_version(data)[1])
