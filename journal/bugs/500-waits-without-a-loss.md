@@ -4,7 +4,7 @@
 
 ## Waits that a loss cannot be told from
 
-For each of these, another history leaves the same files, records and messages on the machines that answer, and has later saved steps on silent ones. A rule that continues in the first loses them in the second.
+For each of these, another history leaves the same files, records and messages on the machines that answer, and has later saved steps on silent ones. A rule that continues in the first loses them in the second. Only that of 504 was run; the others are by reasoning.
 
 | No. | The harmless history | The other one |
 |---|---|---|

@@ -6,6 +6,7 @@ import pytest
 
 from kinetic import api
 from kinetic.protocol.ledger import decode_ids
+from kinetic.protocol.records import TERM_MAX
 from tests.cluster.support import run_command
 
 SETTINGS = {"model.stages": 2, "cluster.replicas": 1, "cluster.durable_copies": 1, "limits.max_unsaved_steps": 20}
@@ -55,3 +56,22 @@ def test_run_is_refused_until_the_loss_is_accepted_and_then_applies_every_batch(
     assert not job.run.read_control().failure
     violations = api.audit_run(job.location).violations
     assert any(item.stage == 1 - newer_stage and "was acknowledged" in item.message for item in violations), violations
+
+
+def test_copied_run_passes_the_audit_with_terms_above_32_bits(create_job):
+    """Bug 953. Its version tags hold only the low half."""
+    job = create_job(SETTINGS)
+
+    def train_briefly():
+        command = job.start_training()
+        job.wait_for_progress()
+        job.wait_for_progress()
+        command.process.terminate()
+        command.wait_for_exit()
+
+    train_briefly()
+    original_directory = job.run_directory.rename(job.directory / "original")
+    shutil.copytree(original_directory, job.run_directory, symlinks=True)
+    train_briefly()
+    assert all(record.commit.state.weights_term > TERM_MAX for record in job.run.read_commit_records().values())
+    job.assert_audit_passes()
