@@ -75,3 +75,4 @@ def test_copied_run_passes_the_audit_with_terms_above_32_bits(create_job):
     train_briefly()
     assert all(record.commit.state.weights_term > TERM_MAX for record in job.run.read_commit_records().values())
     job.assert_audit_passes()
+    assert all(stage.term <= TERM_MAX for stage in api.get_status(job.location).stages)  # exact as a float

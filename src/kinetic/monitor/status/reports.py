@@ -6,7 +6,15 @@ from kinetic.monitor.status.schema import ReplicaStatus, StageStatus, WorkerStat
 from kinetic.protocol.ledger import count_microbatches, decode_ids
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.pool_record import PoolRecord
-from kinetic.protocol.records import Commit, CommitRecord, Control, ReplicaReport, StageState, WorkerRecord
+from kinetic.protocol.records import (
+    Commit,
+    CommitRecord,
+    Control,
+    ReplicaReport,
+    StageState,
+    WorkerRecord,
+    get_short_term,
+)
 
 _PREFETCH_BATCHES = 32
 
@@ -36,7 +44,7 @@ def create_stage_status(
     free_slots = set(range(plan.replica_count_max if missing_count else 0)) - held_slots
     return StageStatus(
         stage=stage,
-        term=commit_record.term,
+        term=get_short_term(commit_record.term),
         step=newest.step,
         saved_step=saved.step,
         is_single_zone=bool(commit_record.commit and commit_record.commit.is_single_zone),
