@@ -31,7 +31,8 @@ It then waits for that second to end. Version tags keep the low half, which stil
 | The time in every recovery's epoch | Every local start would wait, and have 19-digit terms. |
 
 **Tests.** The two unit tests now have five lost histories each. `test_second_restore_of_a_backup_outranks_a_late_disk_of_the_first` in `tests/cluster/test_forks.py` runs real workers, and failed before with the epoch 2,580,000 in both histories.
-`test_copied_run_passes_the_audit_with_terms_above_32_bits` covers the tags.
+`test_copied_run_passes_the_audit_with_terms_above_32_bits` covers the tags. The case that found the bug was run twice more. On an overloaded machine, the late disk reported its steps only after the script's fixed 25 s.
+With a wait for the warning in their place, it kept all 36 files, and the audit named only the commits that the restore had lost.
 
 **Cost.** A recovery that accepts a loss or finds a copied directory takes up to 1 s longer. After it, a term takes 9 bytes in a message instead of 3 or 5, and has 18 digits in file names and logs. Not measured.
 
