@@ -207,7 +207,7 @@ look-ahead, and neither has the last stage, so the steps are those of backpropag
 - **A model that never learns** has the losses of a sound run on random labels. `learning/baselines.py` tells them apart by a ridge
   regression of the labels on the features. Tests: `tests/unit/test_baselines.py`, `tests/cluster/test_constant_predictions.py`.
   Cost: a job of 256 steps or more that is still at chance, as in a very long warm-up, exits 1.
-- **Still open,** in `tests/known_bugs/test_undetected_collapse.py`: a job of 2 steps, a collapse within the noise of its steps, and
+- **Open at that time** ([later fixes](bugs/48-useless-model-exits-0.md)): a job of 2 steps, a collapse within the noise of its steps, and
   a model at chance whose labels no linear fit predicts. Other losses have no known level of chance. A short job from random weights
   that emits only blanks cannot be told from a healthy one.
 
@@ -472,7 +472,7 @@ CTC job at 0.125 instead of 0.003.
   of 2.51, with K = 300. It still waits, as any stage that does not trust its head does.
 - **Cost.** The profile has a new optional field, `no_grad_stages`. A new leader waits for up to 32 steps, since the count is not saved.
 
-## 352: a model that never learns exits 0 on long clips or a rare class (open)
+## 352: a model that never learns exits 0 on long clips or a rare class
 
 - **Found by** an independent, model-run check of the fix of bug 48.
 - **Symptom.** At a rate of 1e-9, jobs of 433 and 708 steps exit 0 on 100-frame clips with one label each, and with a 5% minority class.
@@ -485,7 +485,7 @@ CTC job at 0.125 instead of 0.003.
   | Count examples instead of changes | No false signal with a 5% class. But a healthy perceptron in plain PyTorch (300 steps at 1.2e-4) ends at 0.96 to 1.06 times the constant prediction's loss in five seeds, and the verdict fails it from 0.98. |
   | Fit 4,096 clips, beyond the 32 microbatches | It finds 18 to 20 of 20 idle models with balanced classes, and 6 to 12 with a 5% class. But the loss of so few clips is noisy: the optimal classifier of two classes 1.2 deviations apart fails in 15 of 1,000 jobs with one clip a microbatch, and in 3 with two. |
 
-- **Test.** `test_model_that_never_learns_fails_the_run_with_few_label_changes`, which is expected to fail.
+- **Fix and test.** See [the later fix](bugs/352-few-label-changes.md).
 
 ## 357: AdamW with `OneCycleLR` no longer trained through an outage
 

@@ -120,7 +120,7 @@ They also score the final model on the last 32 training microbatches, which show
 evaluation mode or averaged weights can raise that score, so alone it gives a warning. It counts as above the best if the
 held-out loss has clearly risen too, or if the steps of the run's best period, run again in training mode with the final
 weights, lose clearly more in three quarters of them than nearly all did then, and the held-out loss shows half of the rise. In a noisy
-run, it is enough that all of them are above the best mean loss, and their mean by half. In a job of 4 to 7 steps, every step must be far
+run, it is enough that all of them are above the best mean loss, or [rank above its last steps](bugs/48-useless-model-exits-0.md), and that their mean is higher by half. In a job of 4 to 7 steps, every step must be far
 above the lowest two consecutive ones, and in one of 3 steps above the lowest.
 
 On those 32 microbatches, three results exit 1 even if the loss never rose. `predictor.drift_monitor = false` makes them warnings.
@@ -129,4 +129,4 @@ On those 32 microbatches, three results exit 1 even if the loss never rose. `pre
 |---|---|
 | Has the same output for every example, although the labels differ | Its initial weights did too |
 | Decodes 95% of the clips to one transcript, such as the empty one, in every CTC term, although most differ. This does not count if another term of the loss rises with other clips' features, as a decoder's does. | It has trained for under 256 steps, from weights that did not recognize the clips |
-| Is at chance after 256 steps or more: its plain cross-entropy or squared error is at least 98% of a constant prediction's, although a linear fit of the features explains 20% of the labels' variance. The fit needs 256 label changes between consecutive sampled examples, so a job with long clips of one label or with a rare class can escape it. Above 110%, the held-out loss must also have fallen by under 2%. | |
+| Is at chance after 256 steps or more: its plain cross-entropy or squared error is at least 98% of a constant prediction's, although a linear fit of the features explains 20% of the labels' variance. With under 256 label changes between consecutive sampled examples, the fit must [explain more](bugs/352-few-label-changes.md). Above 110%, the held-out loss must also have fallen by under 2%. | |

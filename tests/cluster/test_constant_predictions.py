@@ -34,13 +34,19 @@ def build_clips():
     transcripts = torch.rand(160, 7, generator=torch.Generator().manual_seed(0)).argsort()[:, :2] + 1
     clips = [(torch.eye(8)[tokens].repeat_interleave(4, 0), tokens) for tokens in transcripts]
     return Corpus(clips[:128], clips[128:], class_count=8)
+
+
+def build_products():
+    features = torch.randn(2560, 8, generator=torch.Generator().manual_seed(0))
+    examples = list(zip(features, (features[:, 0] * features[:, 1] > 0).long()))
+    return Corpus(examples[:2048], examples[2048:], class_count=2)
 """
 
 
 def run_training(create_job, step_count, pass_limit, factor, settings):
     settings = settings | {"model.stages": 2, "cluster.replicas": 1, "model.factory": "recipe:build_model"}
     settings |= {"model.arguments.pass_limit": pass_limit, "model.arguments.factor": factor}
-    job = create_job(settings | {"training.microbatches_per_step": 1, "training.learning_rate": 0.03}, step_count)
+    job = create_job({"training.microbatches_per_step": 1, "training.learning_rate": 0.03} | settings, step_count)
     (job.directory / "recipe.py").write_text(SOURCE)
     write_shards(job.directory / "shards", 64 * MICROBATCH_FRAMES)
     return job.run_training()
@@ -82,3 +88,10 @@ def test_built_in_model_that_never_learns_fails_the_run(create_job):
 def test_model_that_stays_at_chance_fails_unless_the_job_is_short(create_job, step_count, factor, exit_code):
     result = run_training(create_job, step_count, -1, factor, {"data.path": "shards"})
     assert (result.returncode, "has not learned" in result.stderr) == (exit_code, exit_code), result.stderr
+
+
+@pytest.mark.parametrize(("learning_rate", "exit_code"), [(1e-9, 1), (0.03, 0)])
+def test_model_that_never_learns_nonlinear_labels_fails_the_run(create_job, learning_rate, exit_code):
+    settings = {"data.factory": "recipe:build_products", "training.learning_rate": learning_rate}
+    result = run_training(create_job, 300, -1, 1, settings)
+    assert (result.returncode, "untrained initial weights" in result.stderr) == (exit_code, exit_code), result.stderr

@@ -56,6 +56,19 @@ def test_collapse_below_the_highest_losses_of_a_noisy_run_fails_it():
     assert is_failure([2.3] * 8 + [0.2, 0.3, 0.4, 1.9] * 25, [1.0, 1.2, 1.4, 2.8] * 8)
 
 
+def test_collapse_within_the_range_of_the_noise_fails_the_run():
+    assert is_failure([2.3] * 8 + [0.2, 0.3, 0.4, 1.9] * 25, [0.5, 0.7, 0.9, 4.3] * 8)
+
+
+@pytest.mark.parametrize("step_count", [0, 5, 32, 75])
+def test_recent_losses_survive_a_change_of_leader(step_count):
+    detector, losses = DivergenceDetector(), [1 + 1 / (step + 1) for step in range(step_count)]
+    for loss in losses:
+        detector.observe_loss(loss, 64)
+        detector = DivergenceDetector(detector.dump_state())
+    assert detector.get_history().recent_losses == tuple(losses[-32:])
+
+
 def judge_with_held_out_rise(training_losses, rates, trained_loss, sample_losses, step_losses):
     """The held-out loss has clearly risen from its lowest."""
     detector = DivergenceDetector(is_fatal=False)

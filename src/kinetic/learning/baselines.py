@@ -9,7 +9,8 @@ from numpy.typing import NDArray
 from kinetic.interfaces import IGNORED_LABEL, Batch
 
 _BATCH_ROWS_MAX, _COLUMNS_MAX = 256, 128  # bound the cost of the fit
-_EXAMPLES_MIN = 256  # a fit of fewer examples can succeed by chance
+_LABEL_CHANGE_COUNT = 256  # a fit with fewer label changes can succeed by chance, so it must explain more variance
+_LABEL_CHANGE_COUNT_MIN = 16
 _EXPLAINED_VARIANCE_MIN = 0.2
 
 
@@ -47,7 +48,7 @@ class Baselines:
         sums = row_counts * np.array(self._losses)
         return float(min(sums.sum() / constant_sums.sum(), np.median(sums / constant_sums)))
 
-    def has_linear_signal(self) -> bool:
+    def has_linear_signal(self, *, allows_few_labels: bool) -> bool:
         """Return whether a ridge regression on the first half of the examples predicts the labels of the second."""
         if len({(features.shape[1:], labels.shape[1:]) for features, labels in self._samples}) != 1:
             return False
@@ -56,12 +57,15 @@ class Baselines:
         if is_class := labels.dtype.kind != "f":
             indices = indices[labels[indices, 0] != IGNORED_LABEL]
         features, labels = features[indices].astype(np.float64), labels[indices]
-        if np.diff(labels, axis=0).any(1).sum() < _EXAMPLES_MIN:  # The frames of a clip with one label count once.
+        change_count = int(np.diff(labels, axis=0).any(1).sum())  # The frames of a clip with one label count once.
+        if change_count < (_LABEL_CHANGE_COUNT_MIN if allows_few_labels else _LABEL_CHANGE_COUNT):
             return False
         if is_class:
             classes, counts = np.unique(labels[:, 0], return_counts=True)
             labels = labels[:, :1] == classes[counts.argsort()[-_COLUMNS_MAX:]]
-        return _explains_variance(features, labels.astype(np.float64))
+        # This keeps the likelihood ratio between the fit and a constant prediction.
+        residual_share_max = math.pow(1 - _EXPLAINED_VARIANCE_MIN, max(1, _LABEL_CHANGE_COUNT / change_count))
+        return _explains_variance(features, labels.astype(np.float64), residual_share_max)
 
 
 def _sample_rows(batch: Batch) -> tuple[NDArray[Any], NDArray[Any]]:
@@ -82,7 +86,7 @@ def _sample_matrix(rows: NDArray[Any]) -> NDArray[Any]:
     return matrix[:: math.ceil(len(matrix) / _BATCH_ROWS_MAX), :: math.ceil(matrix.shape[1] / _COLUMNS_MAX)].copy()
 
 
-def _explains_variance(features: NDArray[np.float64], targets: NDArray[np.float64]) -> bool:
+def _explains_variance(features: NDArray[np.float64], targets: NDArray[np.float64], residual_share_max: float) -> bool:
     count, width = len(features) // 2, features.shape[1]
     deviations = features.std(0)
     features = (features - features[:count].mean(0)) / np.where(deviations, deviations, 1)
@@ -90,4 +94,4 @@ def _explains_variance(features: NDArray[np.float64], targets: NDArray[np.float6
     covariance = features[:count].T @ features[:count] + width * np.eye(width)
     weights = np.linalg.solve(covariance, features[:count].T @ targets[:count])
     squared_error = np.square(features[count:] @ weights - targets[count:]).mean(0).sum()
-    return bool(squared_error < (1 - _EXPLAINED_VARIANCE_MIN) * targets[count:].var(0).sum())
+    return bool(squared_error < residual_share_max * targets[count:].var(0).sum())

@@ -50,6 +50,7 @@ class LossHistory(NamedTuple):
     first_losses: tuple[float, ...] = ()  # of each step of a run that is too short for `upper_loss`
     long_mean_loss: float = -math.inf  # like `lowest_mean_loss`, without the first averages, which are of few steps
     rate_rise: float = 0.0  # by which the loss was higher when the learning rate was last as high
+    recent_losses: tuple[float, ...] = ()  # of up to `BLOCK_STEPS` last steps
 
 
 class DivergenceDetector:
@@ -64,6 +65,9 @@ class DivergenceDetector:
         values: list[float] = [0, math.inf, math.inf] if state is None else state.tolist()
         self._step_count, self._early_loss, self._lowest_loss = int(values[0]), values[1], values[2]
         self._block_losses = values[3 : 3 + self._step_count % BLOCK_STEPS]
+        # The previous block's losses complete the last `BLOCK_STEPS` steps. Unknown ones, as in release 0.4.0, are 0.
+        self._previous_losses = values[3 + len(self._block_losses) : 3 + BLOCK_STEPS]
+        self._previous_losses += [0.0] * (BLOCK_STEPS - len(self._block_losses) - len(self._previous_losses))
         # The lowest mean of `EXCESS_BLOCKS` consecutive medians, and the newest medians. Older states have neither.
         end = 4 + BLOCK_STEPS + EXCESS_BLOCKS
         self._best_loss, *self._medians = values[3 + BLOCK_STEPS : end] or [math.inf] * (1 + EXCESS_BLOCKS)
@@ -87,6 +91,7 @@ class DivergenceDetector:
             return
         self._step_count += 1
         self._block_losses.append(mean_loss)
+        del self._previous_losses[0]
         self._update_references(mean_loss)
         self._references.observe_rate(
             1.0 if learning_rate is None else learning_rate, is_new_block=len(self._block_losses) == 1
@@ -94,7 +99,7 @@ class DivergenceDetector:
         if self._step_count % BLOCK_STEPS:
             return
         median_loss, upper_loss = np.percentile(self._block_losses, (50, 90)).tolist()
-        self._block_losses.clear()
+        self._previous_losses, self._block_losses = self._block_losses, []
         self._mark_upper_loss(upper_loss)
         self._lowest_loss = min(self._lowest_loss, upper_loss)
         if self._step_count <= EARLY_BLOCKS * BLOCK_STEPS:
@@ -137,6 +142,7 @@ class DivergenceDetector:
             first_losses=tuple(self._block_losses) if self._step_count < SHORT_WINDOW_STEPS else (),
             long_mean_loss=self._long_mean_loss + rate_rise,
             rate_rise=rate_rise,
+            recent_losses=(*filter(None, self._previous_losses), *self._block_losses),
         )
 
     def get_metrics(self) -> dict[str, float]:
@@ -148,8 +154,7 @@ class DivergenceDetector:
 
     def dump_state(self) -> NDArray[np.float64]:
         """Return an array of fixed shape."""
-        padding = [0.0] * (BLOCK_STEPS - len(self._block_losses))
-        values = [self._step_count, self._early_loss, self._lowest_loss, *self._block_losses, *padding]
+        values = [self._step_count, self._early_loss, self._lowest_loss, *self._block_losses, *self._previous_losses]
         values += [self._best_loss, *self._medians, self._loss_scale, self._short_upper_loss, self._recovery_count]
         values += [self._mean_loss, self._lowest_mean_loss, *self._window, self._upper_step_count]
         return np.array([*values, self._long_mean_loss, self._lowest_level, *self._references.dump_state()])

@@ -33,7 +33,7 @@ from kinetic.training.final_checkpoint import rename_superseded_checkpoint
 from kinetic.training.scores import BEST_NAME, FINAL_NAME, START_NAME, Score
 from kinetic.training.selection import CheckpointSelector, OtherDataError
 from kinetic.training.training_losses import measure_step_losses, read_loss_history
-from kinetic.training.verdict import Comparison, Verdict, judge_predictions, judge_progress, judge_run
+from kinetic.training.verdict import Comparison, Verdict, judge_change, judge_predictions, judge_progress, judge_run
 
 _TRAINING_ENTRY_SECONDS = 2.0
 _BEST_LABEL = "Best checkpoint"
@@ -219,7 +219,13 @@ class MonitorService:
         has_trained_start = bool(job.checkpoint_path) or not job.model_profile.has_random_weights
         if verdict := judge_predictions(predictions, step_count, summarize_start, has_trained_start=has_trained_start):
             self._report_verdict(verdict, "the model has collapsed", trained.name)
-        elif verdict := judge_progress(predictions.baselines, step_count, start):
+        elif verdict := judge_progress(predictions.baselines, step_count, start) or judge_change(
+            *(predictions, step_count, start, summarize_start),
+            has_random_start=job.model_profile.has_random_weights or not job.config.model.factory,
+            has_trained_start=bool(
+                job.checkpoint_path or job.config.model.initial_weights or job.model_profile.has_trained_weights
+            ),
+        ):
             self._report_verdict(verdict, "the model has not learned", trained.name)
 
     def _report_verdict(self, verdict: Verdict, failure: str, name: str) -> None:

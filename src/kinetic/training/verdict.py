@@ -5,6 +5,7 @@ So one rise is a warning. The run fails if the training loss has risen and the h
 an evaluation from the time of the low training loss can refute it.
 """
 
+import math
 from collections.abc import Callable, Iterable, Sequence
 from functools import cache
 from itertools import islice, pairwise
@@ -24,12 +25,15 @@ _HIGH_STEP_FRACTION = 0.75
 _SAMPLE_COUNT, _LOW_SAMPLE_COUNT_MAX = 8, 1  # A sample may lack the rare examples on which the model has collapsed.
 _PLATEAU_STEPS = 256  # in its first steps, a healthy model may be at chance or emit only CTC blanks
 _FALL_MIN = 0.02  # of the loss of a model that learns
+_UNCHANGED_LOSS_TOLERANCE = 1e-3  # relative
 _CHANCE_RATIO_MAX = 1.1  # a loss above this multiple of a constant prediction's may still be falling towards it
 _SHORT_RUN_STEPS_MIN, _SHORT_RUN_RANGE_FACTOR = 3, 2.0
 _SINGLE_STEP_RANGE_FACTOR = 8.0
 _SIGN_TEST_STEPS_MIN = 24
+_RANK_SCORE_MIN = 4.0  # in standard deviations; two samples of one distribution reach it in 3 of 100,000 cases
 _RELATIVE_RISE_FLOOR = 0.15
 _RISE_FACTOR, _SCALED_RISE_FLOOR = 10.0, 0.01  # a loss near zero must rise by that factor and that share of the scale
+_PROGRESS_REMEDY = "Check training.learning_rate, and that gradients reach the parameters."
 
 
 class Comparison(NamedTuple):
@@ -138,13 +142,42 @@ def judge_progress(baselines: Baselines, step_count: int, start: Comparison | No
     if step_count < _PLATEAU_STEPS or (ratio := baselines.compute_loss_ratio()) < 1 - _FALL_MIN:
         return None
     may_be_falling = not start or start.final.loss < (1 - _FALL_MIN) * start.lowest.loss
-    if (ratio > _CHANCE_RATIO_MAX and may_be_falling) or not baselines.has_linear_signal():
+    if ratio > _CHANCE_RATIO_MAX and may_be_falling:
+        return None
+    # With few labels, `ratio` is noisy, so the held-out loss must confirm it.
+    if not baselines.has_linear_signal(allows_few_labels=not may_be_falling):
         return None
     return Verdict(
         True,
         f"After {step_count:,} steps, its loss on its last training data is {ratio:.3g} times that of a constant "
-        "prediction, although a linear fit of the features predicts the labels. Check training.learning_rate, and "
-        "that gradients reach the parameters.",
+        f"prediction, although a linear fit of the features predicts the labels. {_PROGRESS_REMEDY}",
+    )
+
+
+def judge_change(
+    predictions: PredictionSummary,
+    step_count: int,
+    start: Comparison | None,
+    summarize_start: Callable[[], PredictionSummary],
+    *,
+    has_random_start: bool,
+    has_trained_start: bool,
+) -> Verdict | None:
+    """Fail a model that still has the outputs of untrained initial weights. This holds for any labels and loss.
+
+    Trained weights may start at their optimum. Weights of unknown origin count as untrained if they are at chance.
+    """
+    if step_count < _PLATEAU_STEPS or has_trained_start or not start:
+        return None
+    if not math.isclose(start.final.loss, start.lowest.loss, rel_tol=_UNCHANGED_LOSS_TOLERANCE):
+        return None
+    is_untrained = has_random_start or predictions.baselines.compute_loss_ratio() >= 1 - _FALL_MIN
+    if not (is_untrained and predictions.has_same_outputs(summarize_start())):
+        return None
+    return Verdict(
+        True,
+        f"After {step_count:,} steps, it has the outputs and the held-out loss ({start.final.loss:.4g}) of its "
+        f"untrained initial weights. {_PROGRESS_REMEDY}",
     )
 
 
@@ -178,9 +211,10 @@ def _find_short_run_collapse(
 def _find_noisy_run_collapse(
     history: LossHistory, trained_loss: float, held_out_loss: float, measure_step_losses: Callable[[], Sequence[float]]
 ) -> float | None:
-    """Return `lowest_mean_loss`, if the final weights are far above it on average, and above it in every step.
+    """Return `lowest_mean_loss`, if the final weights are far above it on average, and noise cannot explain that.
 
-    A few steps with a high loss raise `upper_loss`, so that it can hide such a rise.
+    A few steps with a high loss raise `upper_loss`, so that it can hide such a rise. Noise is excluded if every
+    repeated step is above that level, or if the repeated steps clearly rank above the run's last steps.
     """
     level = history.lowest_mean_loss
     threshold = level + _compute_margin(level, history.loss_scale)
@@ -188,7 +222,17 @@ def _find_noisy_run_collapse(
         return None
     if len(losses := measure_step_losses()) < _SIGN_TEST_STEPS_MIN:
         return None
-    return level if fmean(losses) > threshold and min(losses) > level + _RELATIVE_RISE_FLOOR * abs(level) else None
+    is_always_high = min(losses) > level + _RELATIVE_RISE_FLOOR * abs(level)
+    is_significant = is_always_high or _compute_rank_score(losses, history.recent_losses) >= _RANK_SCORE_MIN
+    return level if fmean(losses) > threshold and is_significant else None
+
+
+def _compute_rank_score(losses: Sequence[float], references: Sequence[float]) -> float:
+    """Return the standardized Mann-Whitney statistic, which is positive if `losses` tend to exceed `references`."""
+    pair_count = len(losses) * len(references)
+    higher_count = sum(loss > reference for loss in losses for reference in references)
+    variance = pair_count * (len(losses) + len(references) + 1) / 12
+    return variance and (higher_count - pair_count / 2) / math.sqrt(variance)
 
 
 def _has_harder_data(level: float, trained_loss: float, held_out_loss: float) -> bool:
