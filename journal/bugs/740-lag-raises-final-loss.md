@@ -20,4 +20,21 @@
 
 The two changes of the rate lower both losses, and the delay's cost from 10% to 7 or 8%. They were not run on workers, at long leads or through outages.
 
-**Test.** None.
+**The rate over `sqrt(1 + lead / 15)`, with three new seeds.** These are mean losses in one process. A tapered delay falls from the first stage to the last. The two held-out tasks have 8 stages,
+4,000 steps and default settings.
+
+| Task | Delay | Without | With | Change |
+|---|---|---|---|---|
+| 24 x 1 | 20, tapered | 0.2073 | 0.2035 | -2% |
+| 24 x 1 | 51, tapered | 0.2240 | 0.2177 | -3% |
+| Pendulum | 8, tapered | 0.405 | 0.403 | 0% |
+| Pendulum | 51, tapered | 0.449 | 0.449 | 0% |
+| Pendulum | 200 | 0.538 | 0.652 | 21% |
+| Teacher | 8, tapered | 0.666 | 0.669 | 0% |
+| Teacher | 51, tapered | 0.691 | 0.731 | 6% |
+| Teacher | 200 | 0.777 | 0.894 | 15% |
+
+It is rejected. The delay's cost on 24 x 1 only falls from 8% to 7%, and long leads lose far more, as in an outage. **Wrong guess:** that a long lead harms mainly by too high a rate.
+Bugs 45, 561 and 821 were not run with it.
+
+**Test.** `test_moving_lead_costs_at_most_two_percent_of_loss` is an expected failure. It has the benchmark's settings on a shorter task, where the moving lead costs 8%.
