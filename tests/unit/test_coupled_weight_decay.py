@@ -39,3 +39,36 @@ def test_whitened_training_reaches_the_regularized_weights_of_pytorch(name, rate
     )
     actual, expected = (train_chain(model, 600, 0).get_parameters()["0.weight"] for model in models)
     assert np.linalg.norm(actual - expected) < 0.03 * np.linalg.norm(expected)
+
+
+class RegularizedSgd(torch.optim.Optimizer):
+    def __init__(self, parameters, rate, penalty):
+        super().__init__(parameters, {"lr": rate, "penalty": penalty})
+
+    @torch.no_grad()
+    def step(self):
+        for group in self.param_groups:
+            for parameter in group["params"]:
+                term = 0.25 * parameter if group["penalty"] == "l2" else 0.03 * parameter.sign()
+                parameter -= group["lr"] * (parameter.grad + term)
+
+
+def build_regularized_model(penalty):
+    return Pipeline(
+        [nn.Linear(16, 8)], create_optimizer=lambda items, rate: RegularizedSgd(items.values(), rate, penalty)
+    )
+
+
+OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1063: whitening misses an L1 term")
+
+
+@pytest.mark.parametrize("penalty", ["l2", pytest.param("l1", marks=OPEN_BUG)])
+def test_term_of_a_custom_optimizer_has_the_strength_that_it_has_in_pytorch(penalty):
+    settings = {"factory": f"{__name__}:build_regularized_model", "arguments": {"penalty": penalty}}
+    models = (
+        build_model(1, CorrelatedRegression(1 / 3), model=settings, rule=rule, learning_rate=0.05)
+        for rule in ("synthetic", "backprop")
+    )
+    actual, expected = (train_chain(model, 600, 0).get_parameters()["0.weight"] for model in models)
+    error = np.linalg.norm(actual - expected) / np.linalg.norm(expected)
+    assert error < 0.03, f"the weights differ by {error:.0%} from those of backpropagation"

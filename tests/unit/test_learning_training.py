@@ -64,6 +64,16 @@ def test_published_weights_extrapolate_the_last_step_and_survive_a_restore(name)
     assert model.create_optimizer(0, state).dump_weights() == optimizer.dump_weights()
 
 
+@pytest.mark.parametrize(("first_beta", "expected_steps"), [(0.85, 2), (0.9, 2), (0.95, 4), (0.99, 6)])
+def test_default_lookahead_grows_with_the_delay_of_the_momentum(first_beta, expected_steps):
+    chain = train_chain(build_model(2, betas=(first_beta, 0.999), wire_dtype="float32"), 20, 2, total_steps=100)
+    previous = chain.get_parameters()["blocks.0.up"].ravel().copy()
+    chain.run_step()
+    current = chain.get_parameters()["blocks.0.up"].ravel()
+    published = np.frombuffer(chain.optimizers[0].dump_weights(), np.float32, current.size)
+    np.testing.assert_allclose(published, current + expected_steps * (current - previous), atol=2e-6)
+
+
 def test_lookahead_can_be_turned_off_for_a_saved_state():
     optimizer = train_chain(build_model(2, lookahead_steps=2.0, wire_dtype="float32"), 20, 2, 100).optimizers[0]
     restored = build_model(2, lookahead_steps=0.0, wire_dtype="float32").create_optimizer(0, copy_state(optimizer))

@@ -2,7 +2,7 @@
 
 For a true gradient G, the *gap* <G, weights of G's forward pass - weights that G updates> is the first-order difference
 between the losses at those two points. It grows with the delay, and fastest when the weights oscillate. The limit is
-the delay at which the gaps of all stages together are `LOSS_SHARE` of the loss.
+the delay at which the gaps of all stages together are `LOSS_SHARE` of the loss above its floor.
 """
 
 import math
@@ -31,10 +31,13 @@ class _LeadState:
 
 
 class LeadController:
-    """Each of the `stage_count` stages assumes that the others have its own gap."""
+    """Each of the `stage_count` stages assumes that the others have its own gap.
 
-    def __init__(self, stage_count: int) -> None:
-        self._stage_count, self._state = stage_count, _LeadState()
+    `loss_floor` is the loss of ideal outputs. It is measured on a sample, and ignored while the loss is below it.
+    """
+
+    def __init__(self, stage_count: int, loss_floor: float = 0.0) -> None:
+        self._stage_count, self._loss_floor, self._state = stage_count, loss_floor, _LeadState()
 
     @property
     def limit_steps(self) -> float:
@@ -45,7 +48,8 @@ class LeadController:
     def tolerated_steps(self) -> float:
         """The measured delay, which is below 1 if the learning rate is too high for any lead."""
         state, total_gap = self._state, self._stage_count * abs(self._state.gap)
-        return LOSS_SHARE * state.loss * max(1.0, state.delay_steps) / total_gap if total_gap else math.inf
+        loss = state.loss - self._loss_floor if state.loss > self._loss_floor else state.loss
+        return LOSS_SHARE * loss * max(1.0, state.delay_steps) / total_gap if total_gap else math.inf
 
     @property
     def has_measurement(self) -> bool:

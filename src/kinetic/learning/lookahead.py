@@ -37,6 +37,7 @@ class Lookahead:
         if step_count:
             distance = step_count * self._measure_persistence(change)
             call_on_slices(native.extrapolate_weights, self._weights, change, distance)
+            self._clip_values(change)
             if constrained_layout:
                 for weights, values in zip(*map(constrained_layout.list_vectors, (self._weights, change)), strict=True):
                     _bound_values(values, weights)
@@ -69,10 +70,50 @@ class Lookahead:
         if history is not None and history.shape == self._history.shape:
             self._history[:] = history
 
+    def _clip_values(self, values: Array) -> None:
+        """A subclass may limit the extrapolated `values`."""
+
     def _measure_persistence(self, change: Array) -> float:
         """Return a factor from 0 to 1, from a sample of the elements of `change` and of the previous change."""
         cosine = native.average_cosine(change, self._stride, self._history, _COSINE_RATE)
         return min(1.0, max(0.0, float(cosine) / _FULL_COSINE))
+
+
+class BoundedLookahead(Lookahead):
+    """For weights that a step hook may bound. With `has_exact_values`, `get_exact_values` returns all of them.
+
+    The bounds are unknown, but the values that an element has had after earlier steps satisfy them. An oscillating
+    element revisits those, so the extrapolation still damps it (journal/bugs/960-lookahead-breaks-constraint.md).
+    """
+
+    def __init__(self, weights: Array, name: str, *, has_exact_values: bool) -> None:
+        super().__init__(weights, "float32", name)
+        self._has_exact_values = has_exact_values
+        self._range: Array | None = None  # each element's minimum and maximum; initial weights may violate a bound
+
+    def write_weights(self, out: Array) -> None:
+        write_items(self._get_values(), out)
+
+    def get_exact_values(self) -> Array:
+        return self._get_values() if self._has_exact_values else self._weights[:0]
+
+    def dump_state(self) -> Tensors:
+        return super().dump_state() | ({} if self._range is None else {f"{self._name}_range": self._range})
+
+    def load_state(self, state: Tensors) -> None:
+        super().load_state(state)
+        saved = state.get(f"{self._name}_range")
+        if saved is not None and saved.shape == (2, len(self._weights)):
+            self._range = saved.copy()
+
+    def _get_values(self) -> Array:
+        return self._items if self._has_items else self._weights
+
+    def _clip_values(self, values: Array) -> None:
+        if self._range is None:
+            self._range = np.stack([self._weights] * 2)
+        lows, highs = self._range
+        values.clip(np.minimum(lows, self._weights, out=lows), np.maximum(highs, self._weights, out=highs), out=values)
 
 
 def _bound_values(values: Array, weights: Array) -> None:

@@ -16,7 +16,7 @@ from kinetic.learning.filters import SlowAverage
 from kinetic.learning.layout import Array, Layout, copy_tensors
 from kinetic.learning.lead import LeadController
 from kinetic.learning.limiter import GradientLimiter
-from kinetic.learning.lookahead import Lookahead
+from kinetic.learning.lookahead import BoundedLookahead, Lookahead
 from kinetic.learning.outliers import OutlierDetector
 from kinetic.learning.rule import USEFUL_TRUST, SyntheticRule, get_delay_steps
 from kinetic.learning.schedule import (
@@ -25,6 +25,7 @@ from kinetic.learning.schedule import (
     SYNTHETIC_LOOKAHEAD_STEPS,
     StepRate,
     compute_decay_factor,
+    compute_momentum_factor,
     compute_schedule_factor,
     compute_warmup_factor,
     get_head_rate,
@@ -40,7 +41,9 @@ from kinetic.learning.wire import check_finite, create_encoded, sum_products, wr
 
 STATE_VERSION = 6
 _STATE_COPIES_MAX = 9  # weights, their look-ahead, two moments, the waiting gradients, and two vectors of each filter
+_STEP_HOOK_COPIES = 3  # the range and the float32 values of `BoundedLookahead`
 _AVERAGES_NAME, _FLAGS_NAME = "optimizer/averages", "optimizer/late_flags"
+_LOOKAHEAD_NAME = "optimizer/lookahead_weights"
 _AVERAGE_RATE = 0.02
 _OUTAGE_MARGIN_STEPS = 32  # only an outage takes a stage this far beyond its measured lead
 _ONSET_COSINE_MIN = 0.1
@@ -73,6 +76,7 @@ class StageParameters:
     progress_scale: float = 1.0  # see `compute_progress_scale`
     head_rate_max: float = math.inf
     has_summed_loss: bool = False  # then a step's gradient is not divided by its rows; the reported loss still is
+    loss_floor: float = 0.0  # see `LeadController`
 
 
 @dataclass(slots=True)
@@ -132,6 +136,8 @@ class FlatOptimizer:
                 weight_decay=training.weight_decay,
                 rate_factors=stage.rate_factors,
             )
+        momentum_factor = 1.0 if create_updater else compute_momentum_factor(training.betas[0])
+        self._synthetic_lookahead_steps = momentum_factor * SYNTHETIC_LOOKAHEAD_STEPS
         self._head_updater = _select_updater(training, has_rule=False)(
             *(head_layout, self._head_weights, self._head_gradient),
             learning_rate=get_head_rate(training, settings, head_layout.size, stage.head_rate_max),
@@ -146,7 +152,9 @@ class FlatOptimizer:
             # weights, but a fine-tuning job ends before then (journal/whitening-onset.md).
             keeps_norm = stage.has_trained_weights or not self._updater.is_scale_invariant
             self._whitener = Whitener(
-                layout, self._weights, self._gradient, "optimizer/whitening/", keeps_norm=keeps_norm
+                *(layout, self._weights, self._gradient, "optimizer/whitening/"),
+                keeps_norm=keeps_norm,
+                estimates_decay=self._updater.has_user_code,
             )
         if has_whitening(training) and head_layout.size:  # A head must follow the activations of a whitened stage.
             self._head_whitener = Whitener(
@@ -155,12 +163,14 @@ class FlatOptimizer:
         self._lookahead, self._head_lookahead = (
             Lookahead(weights, training.wire_dtype, name, item.find_vector_indices() if is_exact else None)
             for weights, item, name in (
-                (self._weights, layout, "optimizer/lookahead_weights"),
+                (self._weights, layout, _LOOKAHEAD_NAME),
                 (self._head_weights, head_layout, "optimizer/predictor_lookahead"),
             )
         )
+        if self._has_step_hooks():
+            self._lookahead = BoundedLookahead(self._weights, _LOOKAHEAD_NAME, has_exact_values=is_exact)
         self._limiter, self._outliers = GradientLimiter(), OutlierDetector()
-        self._rule, self._lead = None, LeadController(stage.stage_count)
+        self._rule, self._lead = None, LeadController(stage.stage_count, stage.loss_floor)
         if head_layout.size:
             self._rule = SyntheticRule(
                 layout.size,
@@ -239,7 +249,7 @@ class FlatOptimizer:
         flags, parameter_count = self._open.flags.tolist(), len(self._late_flags)
         has_gradient, rule_factor, trust = flags[:parameter_count], 1.0, 0.0
         # The last stage's weights are old when its gradients reach the earlier stages, so it looks ahead too.
-        lookahead_steps = SYNTHETIC_LOOKAHEAD_STEPS
+        lookahead_steps = self._synthetic_lookahead_steps
         if rule := self._rule:
             has_gradient = [flag or late for flag, late in zip(flags, self._late_flags, strict=False)]
             if statistics.has_vector:
@@ -251,7 +261,7 @@ class FlatOptimizer:
             rule_factor = rule.mix_gradient(self._gradient, statistics, step, trust, lead_steps, tolerated_steps)
             if (trust and statistics.has_vector) or not (trust or rule.has_waiting_gradients):
                 self._late_flags = [False] * parameter_count  # Otherwise the arrivals are spread over further steps.
-            lookahead_steps = SYNTHETIC_LOOKAHEAD_STEPS if trust else min(LOOKAHEAD_STEPS, lead_steps)
+            lookahead_steps = lookahead_steps if trust else min(LOOKAHEAD_STEPS, lead_steps)
         scale = 0.0
         if rule_factor:
             averages.weight_step_count += 1
@@ -304,7 +314,8 @@ class FlatOptimizer:
     def encode_exact_values(self) -> list[bytes]:
         """Return the stage's and the head's float32 values at `find_vector_indices`, if `dump_weights` rounds them.
 
-        Bfloat16 rounds a normalization gain of 1.003 to 1.
+        Bfloat16 rounds a normalization gain of 1.003 to 1. It could also cross a step hook's bound, so a stage
+        with a hook has all of its values.
         """
         return [item.get_exact_values().tobytes() for item in (self._lookahead, self._head_lookahead)]
 
@@ -354,6 +365,9 @@ class FlatOptimizer:
 
     def _get_learning_rate(self, schedule_factor: float) -> float | None:
         return self._training.learning_rate * schedule_factor
+
+    def _has_step_hooks(self) -> bool:
+        return False
 
     def _write_weights(self, items: Array) -> None:
         size = len(self._weights)
@@ -547,9 +561,10 @@ def create_initial_averages(source: Tensors | None) -> Tensors:
     return {_AVERAGES_NAME: np.array([STATE_VERSION, *astuple(averages)])}
 
 
-def estimate_state_bytes(layout: Layout, head_size: int) -> int:
+def estimate_state_bytes(layout: Layout, head_size: int, *, has_step_hooks: bool = False) -> int:
     """Return an upper bound of `dump_state` with AdamW. The copies that a head lacks cover its whitening."""
-    return 4 * _STATE_COPIES_MAX * (layout.size + head_size) + estimate_whitening_bytes(layout) + (1 << 16)
+    value_count = _STATE_COPIES_MAX * (layout.size + head_size) + has_step_hooks * _STEP_HOOK_COPIES * layout.size
+    return 4 * value_count + estimate_whitening_bytes(layout) + (1 << 16)
 
 
 def _step_updater(

@@ -9,6 +9,7 @@ from kinetic.learning.settings import PredictorSettings, TrainingSettings
 WARMUP_PROGRESS_MAX = 0.1
 HEAD_WARMUP_STEPS = 200
 LOOKAHEAD_STEPS, SYNTHETIC_LOOKAHEAD_STEPS = 4.0, 2.0
+_LOOKAHEAD_BETA, _MOMENTUM_FACTOR_MAX = 0.9, 3.0  # the first beta for which those two were chosen
 _HEAD_RATE_RATIO, _HEAD_RATE_MIN, _HEAD_RATE_MAX = 8.0, 0.002, 0.01
 _OUTPUT_RATE_MAX = 0.024
 _DEPTH_RATE_STAGES = 4.0  # the count of later stages that halves the first stage's rate
@@ -102,6 +103,15 @@ def select_lookahead_steps(training: TrainingSettings, default_steps: float) -> 
     if training.lookahead_steps is not None:
         return training.lookahead_steps
     return default_steps if training.rule == "synthetic" else 0.0
+
+
+def compute_momentum_factor(first_beta: float) -> float:
+    """Return the factor on the default look-ahead beside a head.
+
+    Momentum delays a step by 1 / (1 - `first_beta`) steps, and attenuates fast oscillations by as much. So the
+    look-ahead must and can grow in proportion (journal/bugs/1068-high-momentum-oscillates.md).
+    """
+    return min(_MOMENTUM_FACTOR_MAX, max(1.0, (1 - _LOOKAHEAD_BETA) / (1 - first_beta)))
 
 
 def has_whitening(training: TrainingSettings) -> bool:

@@ -16,6 +16,7 @@ opposes the mean shows that the minimum was passed, and erases it (journal/white
 import math
 from collections.abc import Sequence
 from functools import cache, partial
+from typing import cast
 
 import numpy as np
 
@@ -23,6 +24,7 @@ from kinetic import native
 from kinetic.interfaces import Tensors
 from kinetic.learning.layout import Array, Layout
 from kinetic.learning.threads import SLICE_SIZE, call_each
+from kinetic.learning.wire import sum_products
 from kinetic.learning.workspace import get_scratch
 from kinetic.native import whitening
 from kinetic.native.matrices import is_compiled_faster
@@ -34,6 +36,7 @@ SAMPLE_PERIOD_STEPS, BASIS_PERIOD_STEPS, _INITIAL_STEPS = 4, 12, 10
 AVERAGE_SAMPLES, MEAN_SAMPLES = 16, 1000  # the lengths of the moving covariances and mean
 # The transform moves part of a step away from the gradient's mean. While that lasts, a longer step makes up for it.
 LASTING_MEAN_GAIN = 0.3
+DECAY_AVERAGE_STEPS = 100  # the length of the moving sums of `estimate_decay_term`
 _AXIS_STATE_SIZE = 1 << 16  # the state of an axis has at most this many values, or as many as its tensor
 
 
@@ -61,6 +64,7 @@ class _WhitenedTensor:
         }
         self.weights, self.arguments = weights, (values, sizes[0], *states)
         self.mean, self.sample_count = np.zeros(len(values) if ranks else 0, np.float32), np.zeros(1, np.float32)
+        self.decay_sums = np.zeros(2)  # moving sums of -<G, weights> and <weights, weights>
         self.workspace_size = max(len(values), (max(sizes) + RANK_MAX) * sum(ranks.values()))
         self.functions = native if is_compiled_faster(len(values)) else whitening
         self.whiten_gradient, self.whiten_change = self.functions.whiten_gradient, self.functions.whiten_change
@@ -68,15 +72,38 @@ class _WhitenedTensor:
             self.whiten_gradient, self.whiten_change = native.whiten_gradient_blocks, native.whiten_change_blocks
         self.functions.update_transforms(*self.arguments)
 
+    def estimate_decay_term(self) -> Array:
+        """Return the multiple of the weights that cancels the gradient's mean along them. Zeros stay zero."""
+        gradient = cast(Array, self.arguments[0])
+        weights: Array = self.weights * (gradient != 0)
+        self.decay_sums *= 1 - 1 / DECAY_AVERAGE_STEPS
+        self.decay_sums += -sum_products(gradient, weights), native.sum_squares(weights)
+        product, square_sum = self.decay_sums.tolist()
+        weights *= square_sum and max(0.0, product) / square_sum
+        return weights
+
 
 class Whitener:
     """Transforms the flat buffer `values`, which holds first a step's gradient and then the change of `weights`.
 
     With `keeps_norm`, each tensor's whitened gradient has the norm of the plain one.
+
+    User code may add a weight decay to the whitened gradient. At their equilibrium, the plain gradient's mean is the
+    negative of that term. With `estimates_decay`, that mean bypasses the transform, which keeps the equilibrium.
     """
 
-    def __init__(self, layout: Layout, weights: Array, values: Array, prefix: str, *, keeps_norm: bool = False) -> None:
+    def __init__(
+        self,
+        layout: Layout,
+        weights: Array,
+        values: Array,
+        prefix: str,
+        *,
+        keeps_norm: bool = False,
+        estimates_decay: bool = False,
+    ) -> None:
         self._names, self._prefix, self._keeps_norm = list(layout.shapes), prefix, keeps_norm
+        self._estimates_decay = estimates_decay
         vectors = map(layout.list_vectors, (weights, values))
         self._tensors = list(map(_WhitenedTensor, layout.shapes.values(), *vectors))
         self._step_count, self._size = 0, layout.size
@@ -103,10 +130,15 @@ class Whitener:
                 rates = 1 / sample_count, 1 / min(sample_count, AVERAGE_SAMPLES)
                 tensor.functions.observe_gradient(*tensor.arguments, workspace, tensor.mean, *rates, is_due)
             values = tensor.arguments[0]
+            decay_term = tensor.estimate_decay_term() if self._estimates_decay else None
+            if decay_term is not None:
+                values += decay_term
             square_sum = self._keeps_norm and native.sum_squares(values)
             tensor.whiten_gradient(*tensor.arguments, workspace, 1 + is_squared)
             if square_sum and (whitened_square_sum := native.sum_squares(values)):
                 native.scale_values(values, math.sqrt(square_sum / whitened_square_sum))
+            if decay_term is not None:
+                values -= decay_term
 
         call_each(whiten_tensor, self._list_indices(has_gradient), self._size)
 
@@ -137,7 +169,8 @@ class Whitener:
     def _get_arrays(self) -> Tensors:
         arrays: Tensors = {}
         for name, tensor in zip(self._names, self._tensors, strict=True):
-            parts = {"mean": tensor.mean, "sample_count": tensor.sample_count}
+            parts: Tensors = {"mean": tensor.mean, "sample_count": tensor.sample_count}
+            parts |= {"decay_sums": tensor.decay_sums} if self._estimates_decay else {}
             parts |= {str(index): state for index, state in tensor.saved_axes.items()}
             arrays |= {f"{self._prefix}{name}/{key}": values for key, values in parts.items()}
         return arrays

@@ -147,6 +147,7 @@ class PytorchModel:
             average_decay=self._average_decay,
             progress_scale=compute_progress_scale(self._dataset),
             has_summed_loss=self._has_summed_loss,
+            loss_floor=chain.loss_floor,
             is_sequential=self._builder.create_buffer_policy({}).is_sequential,
             loss_scale_range=select_scale_range(
                 self.profile.target_variance, has_own_loss=self._has_own_loss, constant_loss=chain.constant_loss

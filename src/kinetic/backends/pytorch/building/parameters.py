@@ -68,10 +68,11 @@ class FlatParameters:
     def load_items(self, items: Array, exact_data: bytes | memoryview = b"") -> None:
         """Load float32 values or the bits of bfloat16. `exact_data` is a result of `encode_exact_values`."""
         exact_values = np.frombuffer(exact_data, np.float32)
+        indices = slice(None) if len(exact_values) == len(items) else self._vector_indices
         if self._device.type == "cpu":
             read_items(items, self._flat.numpy())
             if len(exact_values):
-                self._flat.numpy()[self._vector_indices.numpy()] = exact_values
+                self._flat.numpy()[indices] = exact_values
             for parameter, view in zip(self.parameters, self._views, strict=True):
                 if parameter.data_ptr() != view.data_ptr():  # the first call, or user code assigned to `data`
                     parameter.data = view
@@ -81,7 +82,7 @@ class FlatParameters:
         self._device_versions = dict([*self._device_versions.items(), (key, entry)][-_DEVICE_VERSION_COUNT:])
         values = entry[1].float()
         if len(exact_values):
-            values[self._vector_indices] = torch.tensor(exact_values, device=self._device)
+            values[indices] = torch.tensor(exact_values, device=self._device)
         # CUDA kernels and cuDNN's recurrent layers need the alignment and layout of the original allocations.
         if self.parameters:
             copy_tensors([item.data for item in self.parameters], self._split_tensor(values))

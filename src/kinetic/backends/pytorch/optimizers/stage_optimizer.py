@@ -8,6 +8,7 @@ from kinetic.backends.pytorch.buffers.saved_tensors import LeaderBuffers
 from kinetic.backends.pytorch.building.definition import StageDefinition
 from kinetic.backends.pytorch.losses.skipped_clips import SKIPPED_CLIPS_NAME, SkippedClips
 from kinetic.backends.pytorch.optimizers.averaging import WeightAverage, restore_trained_weights
+from kinetic.backends.pytorch.optimizers.factory import has_attached_code
 from kinetic.backends.pytorch.optimizers.outstanding import WaitingGradient, convert_mask, encode_mask, read_mask
 from kinetic.backends.pytorch.optimizers.state import count_saved_optimizers
 from kinetic.backends.pytorch.optimizers.state_layout import (
@@ -47,6 +48,7 @@ class PytorchOptimizer(FlatOptimizer):
         progress_scale: float,
         loss_scale_range: tuple[float, float],
         has_summed_loss: bool,
+        loss_floor: float,
         is_sequential: bool,
     ) -> None:
         self._aliases, self._layouts = definition.aliases, encode_layouts(definition.layout, definition.head_layout)
@@ -82,6 +84,7 @@ class PytorchOptimizer(FlatOptimizer):
             is_normalized=training.rule == "synthetic",
             loss_scale_range=loss_scale_range,
             has_summed_loss=has_summed_loss,
+            loss_floor=loss_floor,
             has_exact_vectors=True,
             has_sparse_gradients=True,
             progress_scale=progress_scale,
@@ -171,6 +174,9 @@ class PytorchOptimizer(FlatOptimizer):
         if isinstance(self._updater, TorchUpdater):
             return self._updater.get_learning_rate(schedule_factor)
         return super()._get_learning_rate(schedule_factor) if self._upstream_rate is None else self._upstream_rate
+
+    def _has_step_hooks(self) -> bool:
+        return isinstance(self._updater, TorchUpdater) and any(map(has_attached_code, self._updater.optimizers))
 
     def _is_frozen(self) -> bool:
         """A stage under `no_grad` has nothing to learn from a true gradient."""

@@ -56,6 +56,7 @@ def convert_vectors(state: Tensors, definition: StageDefinition) -> Tensors:
     if list(saved.shapes.items()) != list(layout.shapes.items()):
         _convert_moments(state, "optimizer/", saved, layout)
         state.pop("optimizer/lookahead_weights", None)
+        state.pop("optimizer/lookahead_weights_range", None)
         for name, values in state.items():
             if name == "optimizer/late_flags":
                 state[name] = _convert_scalars(values, saved, layout)

@@ -27,7 +27,7 @@ from kinetic.backends.pytorch.heads.frame import compute_parameter_budget, find_
 from kinetic.backends.pytorch.heads.selection import Head
 from kinetic.backends.pytorch.losses.batch_functions import takes_batch, takes_model
 from kinetic.backends.pytorch.losses.checks import check_loss
-from kinetic.backends.pytorch.losses.constant_loss import measure_constant_loss
+from kinetic.backends.pytorch.losses.constant_loss import measure_constant_loss, measure_loss_floor
 from kinetic.backends.pytorch.losses.label_padding import select_padding_values
 from kinetic.backends.pytorch.losses.reference_rows import DenominatorMeter
 from kinetic.backends.pytorch.losses.sums import Loss, collect_loss_modules
@@ -248,7 +248,8 @@ class ModelValidator:
             totals.check_results()
         if has_own_loss(pipeline):
             self._builder.update_chain(
-                constant_loss=measure_constant_loss(loss, samples.values(), self._dataset.class_count)
+                constant_loss=measure_constant_loss(loss, samples.values(), self._dataset.class_count),
+                loss_floor=measure_loss_floor(loss, samples.values()),
             )
         # These two reach the model as its lengths.
         used = [expand_names(names, targets) for names in chain.input_names]
@@ -302,7 +303,9 @@ class ModelValidator:
             tensor_bytes = sum(tensor.nbytes for tensor in module.state_dict().values())
             tensor_bytes += 4 * layout.size * bool(pipeline.average_decay)
             counts.append(layout.size + head_size)
-            state_bytes = max(state_bytes, tensor_bytes + estimate_state_bytes(layout, head_size))
+            state_bytes = max(
+                state_bytes, tensor_bytes + estimate_state_bytes(layout, head_size, has_step_hooks=has_hooks)
+            )
         builder.signatures = signatures
         builder.profile = replace(
             builder.profile, parameter_counts=counts, state_bytes=state_bytes, signatures=encode_signatures(signatures)

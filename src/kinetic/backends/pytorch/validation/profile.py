@@ -70,6 +70,7 @@ class ChainProfile(Struct, frozen=True, kw_only=True):
     flat_target_names: list[str] = []  # "loss" and the metrics, if they get targets without their axis of size 1
     head_budgets: list[int] = []  # of each stage, from the first run, so that freezing a layer keeps the saved head
     constant_loss: float = 0.0  # see `measure_constant_loss`; 0 for a standard loss
+    loss_floor: float = 0.0  # see `measure_loss_floor`
     tied_names: list[str] | None = None  # of the parameters with several names; None before format version 6
     gradient_norms: list[float] = []  # of each stage in the first microbatch, with `training.global_clip_norm`
     no_grad_stages: list[int] = []  # whose outputs have no autograd graph in the dry run
