@@ -3,8 +3,9 @@
 import shutil
 
 from kinetic import api
+from kinetic.protocol.records import TERM_MAX
 from kinetic.protocol.version_format import compute_checksum
-from tests.cluster.support import read_manifest, stop_processes, wait_until
+from tests.cluster.support import THROTTLED, read_manifest, stop_processes, wait_until
 from tests.etcd import EtcdCluster
 from tests.hooks.breakpoints import Breakpoint
 
@@ -68,6 +69,25 @@ def test_copy_warning_lasts_until_the_step_records_have_followed_the_version(cre
     wait_until(lambda: api.get_status(job.location).copy_warning is None, job.describe_state)
     machines[leader_name].kill_group()
     shutil.rmtree(job.directory / leader_name)
+    job.assert_audit_passes()
+
+
+def test_step_records_follow_the_version_after_a_recovery_of_copied_directories(create_job, cluster_settings):
+    """Bug 1360. That recovery's terms exceed 32 bits."""
+    job = create_job(cluster_settings | THROTTLED | {"model.stages": 1, "cluster.durable_copies": 2})
+    machines = {name: job.start_worker(name) for name in "ab"}
+    job.wait_for_replicas()
+    for name, machine in machines.items():
+        machine.kill_group()
+        shutil.copytree((job.directory / name).rename(job.directory / f"original-{name}"), job.directory / name)
+    machines = {name: job.start_worker(name) for name in "ab"}
+    job.wait_for_commit_records(lambda records: records[0].commit.state.weights_term > TERM_MAX)
+    for name, machine in machines.items():
+        job.start_worker(f"new-{name}")
+        machine.process.terminate()
+        assert machine.wait_for_exit() == 0, machine.read_output()
+        shutil.rmtree(job.directory / name)
+        job.wait_for_progress()
     job.assert_audit_passes()
 
 

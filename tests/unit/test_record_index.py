@@ -1,23 +1,23 @@
 """A disk's index of its step record blocks, which decides what a repair sends and accepts."""
 
 import os
-
-from pyroaring import BitMap64
+from random import Random
 
 from kinetic.protocol.records import FORMAT_VERSION, CommitId, RecordBlock, StageState
 from kinetic.protocol.version_format import encode_block
+from kinetic.storage.commit_id_set import CommitIdSet
 from kinetic.storage.disk import Disk
-from kinetic.storage.record_index import RecordIndex, pack_id
+from kinetic.storage.record_index import RecordIndex
 from tests.cluster.support import corrupt_file
 
 
-def create_blocks(numbers, stage=0):
+def create_blocks(numbers, stage=0, term=1):
     state = StageState(applied=os.urandom(200))
-    return [encode_block(RecordBlock(stage, CommitId(1, number), None, state, [], 8, 8)) for number in numbers]
+    return [encode_block(RecordBlock(stage, CommitId(term, number), None, state, [], 8, 8)) for number in numbers]
 
 
-def create_ids(numbers):
-    return BitMap64(pack_id((1, number)) for number in numbers)
+def create_ids(numbers, term=1):
+    return CommitIdSet(CommitId(term, number) for number in numbers)
 
 
 def create_index(directory, record_bytes=1 << 20):
@@ -57,6 +57,31 @@ def test_full_log_does_not_ask_for_the_blocks_that_it_has_displaced(tmp_path):
     for number in range(1, 60):
         disk.append_blocks(create_blocks([number]))
         assert not index.select_missing_ids(0, create_ids(range(1, number + 1)))
-    assert pack_id((1, 1)) not in index.read_ids()[0]
+    assert CommitId(1, 1) not in index.read_ids()[0]
     for item in (index, create_index(tmp_path, record_bytes=4096)[1]):
         assert item.select_missing_ids(0, create_ids(range(1, 62))) == create_ids([60, 61])
+
+
+def test_blocks_differ_if_only_the_high_halves_of_their_terms_do(tmp_path):
+    """Bug 1360."""
+    (disk, index), term = create_index(tmp_path), 2**62 + 1
+    disk.append_blocks(create_blocks([1, 2]))
+    assert index.select_missing_ids(0, ids := create_ids([1, 2], term)) == ids
+    index.add_blocks(0, FORMAT_VERSION, blocks := create_blocks([1, 2], term=term))
+    assert index.read_blocks(0, ids) == (FORMAT_VERSION, blocks, CommitIdSet())
+    assert list(index.read_ids()[0]) == [(1, 1), (1, 2), (term, 1), (term, 2)]
+
+
+def test_commit_id_set_agrees_with_a_builtin_set():
+    random = Random(0)
+    all_ids = [CommitId(high << 32 | low, number) for high in (0, 1, 2**30) for low in (0, 7) for number in (0, 1, 9)]
+    for _ in range(200):
+        first, second = (set(random.sample(all_ids, random.randint(1, 8))) for _ in range(2))
+        ids, other_ids = CommitIdSet.deserialize(CommitIdSet(first).serialize()), CommitIdSet(second)
+        assert (ids - other_ids, ids & other_ids) == (CommitIdSet(first - second), CommitIdSet(first & second))
+        assert (ids.get_minimum(), ids.get_maximum()) == (min(first), max(first))
+        assert list(ids.select_from(min(second))) == sorted(item for item in first if item >= min(second))
+        ids.copy().update(other_ids)
+        assert [item for item in all_ids if item in ids] == sorted(first)
+        ids.update(other_ids)
+        assert list(ids) == sorted(first | second)

@@ -14,15 +14,15 @@ from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
 import msgspec
-from pyroaring import BitMap64
 
 from kinetic.errors import KineticError
 from kinetic.network.links import SocketLink
 from kinetic.network.network import Network
 from kinetic.protocol.plan import Plan
-from kinetic.protocol.records import WORKER_PREFIX, CommitRecord, WorkerRecord, get_commit_record_key
+from kinetic.protocol.records import WORKER_PREFIX, CommitId, CommitRecord, WorkerRecord, get_commit_record_key
+from kinetic.storage.commit_id_set import CommitIdSet
 from kinetic.storage.disk import Disk
-from kinetic.storage.record_index import RecordIndex, pack_id
+from kinetic.storage.record_index import RecordIndex
 from kinetic.storage.store import Store
 from kinetic.storage.transfer import (
     BlocksMissing,
@@ -51,7 +51,7 @@ class _Peer:
     started_at: float = 0.0  # of `task`
     requested_at: float = 0.0
     log_id: str = ""
-    ids: BitMap64 = field(default_factory=BitMap64)  # the blocks that this log is known not to need
+    ids: CommitIdSet = field(default_factory=CommitIdSet)  # the blocks that this log is known not to need
 
     async def send_request(self, message: OfferBlocks | WriteBlocks) -> BlocksMissing:
         assert self.channel
@@ -73,7 +73,7 @@ class RecordRepair:
         self._plan, self._store, self._network, self._disk = plan, store, network, disk
         self._index, self._thread = RecordIndex(disk), ThreadPoolExecutor(1, "record repair")
         self._peers: dict[tuple[int, str], _Peer] = {}  # by stage and worker id
-        self._delivered_ids: dict[int, BitMap64] = {}  # by stage, the blocks that all holders had in the last round
+        self._delivered_ids: dict[int, CommitIdSet] = {}  # by stage, the blocks that all holders had in the last round
         self._tasks = {asyncio.create_task(self._send_periodically())}
         network.services[OfferBlocks] = self._accept_link
 
@@ -122,7 +122,7 @@ class RecordRepair:
             if not (commit := msgspec.msgpack.decode(record.value, type=CommitRecord).commit):
                 continue
             stage, ids = stages[key], own_ids[stages[key]]
-            ids.remove_range(pack_id(commit.id) + 1, 2**64 - 1)  # These are still being written.
+            ids -= ids.select_from(CommitId(commit.id.term, commit.id.number + 1))  # These are still being written.
             self._delivered_ids[stage] = ids
             for worker_id in set(commit.locations) - {self._disk.worker_id}:
                 peer = peers[stage, worker_id] = self._peers.pop((stage, worker_id), _Peer(is_behind))
@@ -135,7 +135,7 @@ class RecordRepair:
             peer.close()
         self._peers = peers
 
-    async def _update_peer(self, stage: int, worker_id: str, peer: _Peer, ids: BitMap64) -> None:
+    async def _update_peer(self, stage: int, worker_id: str, peer: _Peer, ids: CommitIdSet) -> None:
         try:
             if not peer.channel or peer.channel.link.is_closed:
                 peer.is_behind |= peer.channel is not None
@@ -145,7 +145,7 @@ class RecordRepair:
                 raise TransferError(f"another worker has the address of {worker_id}")
             if reply.log_id != peer.log_id and peer.ids:
                 reply = await peer.send_request(OfferBlocks(stage, ids.serialize()))
-            missing_ids = BitMap64.deserialize(reply.ids)
+            missing_ids = CommitIdSet.deserialize(reply.ids)
             while missing_ids:
                 format_version, blocks, missing_ids = await self._call_index(
                     self._index.read_blocks, stage, missing_ids
@@ -185,9 +185,9 @@ class RecordRepair:
                 channel.send(TransferFailed(str(error)))
 
     def _answer_request(self, message: OfferBlocks | WriteBlocks) -> BlocksMissing:
-        missing_ids = BitMap64()
+        missing_ids = CommitIdSet()
         if isinstance(message, OfferBlocks):
-            missing_ids = self._index.select_missing_ids(message.stage, BitMap64.deserialize(message.ids))
+            missing_ids = self._index.select_missing_ids(message.stage, CommitIdSet.deserialize(message.ids))
         else:
             self._index.add_blocks(message.stage, message.format_version, message.blocks)
         return BlocksMissing(self._disk.worker_id + self._index.log_id, missing_ids.serialize())
