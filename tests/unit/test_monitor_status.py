@@ -425,6 +425,10 @@ def test_bottleneck_is_the_slow_stage_and_not_the_one_that_lends_a_standby(run):
     run.change_commit_record(1, is_lagging=True)
     run.activate_standby(3, 1)
     assert read_status(run).bottleneck_stage == 1
+    run.change_commit_record(1, shares=(0.5, 0.5, 0.0))  # Its own replicas are on trial.
+    run.change_replicas(0, pause="window")
+    status = read_status(run)
+    assert (status.bottleneck_stage, status.stages[0].stage_at_fault) == (1, 1)
 
 
 @pytest.mark.parametrize(("backlog_stage", "expected_stage"), [(3, 1), (2, 2)])

@@ -76,7 +76,9 @@ class Diagnoser:
             if stage.limit in (_STALENESS_LIMIT, _BUFFER_LIMIT) and any(map(is_blocked, stages[stage.stage + 1 :])):
                 stage.stage_at_fault = None  # It would wait for a later stage even if it could save.
             if stage.state != "running" and stage.stage_at_fault is None:
-                stage.stage_at_fault, cause = _find_bottleneck(stages[stage.stage + 1 :], backlogs, self._busiest_stage)
+                later = _find_bottleneck(stages[stage.stage + 1 :], backlogs, self._busiest_stage)
+                borrower = _find_borrower(stages, later, self._borrower_stage)
+                stage.stage_at_fault, cause = borrower if borrower and borrower.stage > stage.stage else later
                 if cause == _BUSIEST_PREDICATE and stage.stage_at_fault != self._busiest_stage:
                     cause += " of the later stages"
                 stage.reason = f"{stage.reason}; stage {stage.stage_at_fault} {cause}"
@@ -212,7 +214,7 @@ def _find_borrower(
         return None
     ranks = {}
     for stage in stages:
-        standbys = [item for item in stage.replicas if item.lent_by_stage is not None and item.batch_share != 0]
+        standbys = [item for item in stage.replicas if item.lent_by_stage is not None]
         is_named_lender = any(item.lent_by_stage == named.stage for item in standbys)
         if is_named_lender or (standbys and bottleneck.predicate == _BUSIEST_PREDICATE):
             share = sum(item.batch_share or 0.0 for item in standbys)
@@ -221,7 +223,7 @@ def _find_borrower(
         return None
     stage = stages[max(ranks, key=ranks.__getitem__)]
     cause = "lacks replicas" if stage.missing_replica_count else "is slow"
-    return Bottleneck(stage.stage, f"{cause}, so other stages' workers run its batches")
+    return Bottleneck(stage.stage, f"{cause}, and uses standbys on other stages' workers")
 
 
 def _find_missing_input(plan: Plan, stages: Sequence[StageStatus], previous: StageStatus, stage: StageStatus) -> None:
