@@ -81,6 +81,23 @@ Two runs of 0.3.1 on three shared cores were recorded once a second, and replaye
   sub-millisecond passes varied tenfold between reads, while the processes' contention stayed below 2. Requiring contention as well would stop those
   loans, but it took 2 s to reach 3 under the throttle, which is the whole spell of the moving-lag benchmark. Lending was left unchanged.
 
+## Bugs 880 to 885 in a browser
+
+Headless Chromium read the page of running workers once a second, with passes that sleep. The three cores were shared, with three to five runnable processes for each core of the machine. Each case ran once, and 880 twice.
+
+| Bug | Case | Result |
+|---|---|---|
+| 880 | 16 x 1, stage 6 four times slower | Stage 6 in 50 of 50 reads. A first version, which ignored standbys without a share of the batches, gave 48, and a single `status` named a lender. |
+| | Stage 9 frozen for 20 reads | "running · 1 missing replica" or "stalled", and stage 9 as the bottleneck, in all but the first 2 |
+| 881 | 6 x 1 without standbys: lag that cost 41 s, a freeze of 49 s, and two together for 42 s | Lag 0:41, failures 1:30 |
+| 882 | The run directory deleted, and a new run in it | A banner without advice, and then the new run with only its own events |
+| 883 | The dashboard suspended during an outage; the launcher killed, the run resumed and the dashboard restarted | Each event is listed once |
+| 884 | Handovers; a scrolled page without its server or store | Blue cells and no event; the banner stays in view. The date of a pause's end has only its unit test. |
+| 885 | `kinetic train` on two cores with an empty cache | The notice after 2 s, and the next line after 43 s; "up 1/1" with three standbys |
+
+A 4 x 1 cluster with etcd and `kinetic monitor` named its slow stage in 18 of 20 reads, with that first version, and its frozen one in 11 of 12. With etcd paused, the badge was "unknown" from the third read on, and "running" again
+in the second read after it. An outage that began just before a rotation of the log, while the dashboard was suspended, was listed once, and also by a new dashboard.
+
 ## The rules of release 0.4.0
 
 The bottleneck is the first unresponsive stage, or else one that is paused for a reason of its own, or else the working
