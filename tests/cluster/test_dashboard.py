@@ -136,13 +136,15 @@ def test_stop_resume_and_requested_checkpoint_leave_events(create_job, page):
 def test_killed_launcher_stays_listed_after_a_resume_and_a_stop_is_no_death(create_job, page):
     """Bug 883."""
     job = create_job({"cluster.replicas": 1} | THROTTLED)
-    for count, signal_number in enumerate((signal.SIGKILL, signal.SIGINT, signal.SIGINT), 1):
+    for count, is_killed in enumerate((True, False, False), 1):
         training = job.start_training()
         job.wait_for_progress()
         wait_until(lambda count=count: count_logged_starts(job) >= count, job.describe_state)
-        os.killpg(training.process.pid, signal_number)
-        training.wait_for_exit()
-        training.kill_group()
+        if is_killed:
+            training.kill_group()
+        else:
+            training.process.send_signal(signal.SIGINT)
+            training.wait_for_exit()
     with api.serve_dashboard(job.run_directory) as url:
         page.goto(url)
         wait_for_event(page, "Run dead: the launcher has exited")
