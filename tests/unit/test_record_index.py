@@ -68,8 +68,8 @@ def test_blocks_differ_if_only_the_high_halves_of_their_terms_do(tmp_path):
     disk.append_blocks(create_blocks([1, 2]))
     assert index.select_missing_ids(0, ids := create_ids([1, 2], term)) == ids
     index.add_blocks(0, FORMAT_VERSION, blocks := create_blocks([1, 2], term=term))
-    assert index.read_blocks(0, ids) == (FORMAT_VERSION, blocks, CommitIdSet())
     assert list(index.read_ids()[0]) == [(1, 1), (1, 2), (term, 1), (term, 2)]
+    assert index.read_blocks(0, ids) == (FORMAT_VERSION, blocks, CommitIdSet())
 
 
 def test_commit_id_set_agrees_with_a_builtin_set():
