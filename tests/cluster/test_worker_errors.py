@@ -7,6 +7,7 @@ import pytest
 
 from kinetic import api
 from kinetic.job import error_reports
+from kinetic.worker.slot_policy import RENEWAL_TIMEOUTS
 from tests.cluster.support import THROTTLED, stop_processes, wait_until
 from tests.cluster.test_user_code_faults import create_factory_job
 
@@ -110,3 +111,17 @@ def test_cluster_that_waits_for_its_data_is_stalled_until_its_workers_are_gone(
     for machine in machines:
         machine.kill_group()
     assert api.get_status(job.location).state == "dead"
+
+
+def test_spare_replaces_a_machine_whose_data_server_times_out_slowly(create_job, cluster_settings, monkeypatch):
+    """Bug 1082. Each build outlasts the period with which a starting worker renews its slot."""
+    settings = {"cluster.durable_copies": 1, "cluster.failure_timeout_seconds": 1.5, "training.rule": "backprop"}
+    job = create_faulty_job(create_job, cluster_settings | settings)
+    seconds = (RENEWAL_TIMEOUTS + 1) * settings["cluster.failure_timeout_seconds"]
+    set_fault(job, "faulty", f"time.sleep({seconds}) or TimeoutError('no answer')")
+    monkeypatch.setenv("MACHINE_NAME", "faulty")
+    job.start_worker("faulty")
+    wait_until(lambda: any("no answer" in path.read_text() for path in job.directory.rglob("log.jsonl")))
+    monkeypatch.setenv("MACHINE_NAME", "spare")
+    job.start_worker("spare")
+    job.wait_for_progress()

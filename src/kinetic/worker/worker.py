@@ -341,16 +341,18 @@ class Worker:
 
     async def _build_node(self, driver: Driver, slot: Slot, member: Member) -> tuple[Node, bool, float]:
         """Return the result of `_create_node` and its duration. Retry during an outage, unless the job has ended."""
+        renewed_slots = [] if self._access.run_directory else [(self._slot_finder, slot)]
         while True:
             driver.continuity.start_build(started_at := time.monotonic())
             try:
                 # A large model takes long to build, and this worker's disk must answer meanwhile.
-                with renew_slots(self._plan, [] if self._access.run_directory else [(self._slot_finder, slot)]):
+                with renew_slots(self._plan, renewed_slots):
                     result = await driver.pass_thread.run_setup(partial(self._create_node, driver, slot.stage, member))
                 return *result, time.monotonic() - started_at
             except Exception as error:
                 if self._classify_error(error) != ErrorKind.OUTAGE:
                     raise
+                renewed_slots = []  # The outage may be this machine's alone, so a spare gets its turn.
                 read_records = partial(read_commit_records, self._store, list(range(self._plan.stage_count)))
                 if is_plan_complete(self._plan, await self._call_store(read_records)):
                     raise
