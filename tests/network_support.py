@@ -1,11 +1,14 @@
 """Networks on loopback sockets that share one event loop, which synchronous tests run in steps."""
 
 import asyncio
+import ctypes
+import socket
+import struct
 
 import uvloop
 
 from kinetic.network.network import Network
-from kinetic.protocol.messages import Message
+from kinetic.protocol.messages import Message, Receipt
 from kinetic.storage.transfer import TransferMessage
 
 HOST = "127.0.0.1"
@@ -16,6 +19,8 @@ DEFAULT_OPTIONS = {
     "tls": None,
     "failure_timeout_seconds": 30,
 }
+_SO_ATTACH_FILTER = 26
+_BPF_LOAD_LENGTH, _BPF_LOAD_WORD, _BPF_JUMP_IF_AT_LEAST, _BPF_RETURN, _BPF_RANDOM = 0x80, 0x20, 0x35, 0x06, 0xFFFFF038
 
 
 class LinkEnd:
@@ -90,3 +95,28 @@ class Loopback:
             end.link.send(message)
         for endpoint in self.endpoints:
             self.call(endpoint.network.flush)
+
+
+def connect_hosts(loopback, count):
+    """Return an endpoint, `count` peers with an address each, and its links to them."""
+    endpoint, peers, ends = loopback.add_endpoint(), [], []
+    for host in (f"127.0.0.{index + 2}" for index in range(count)):
+        peers.append(peer := loopback.add_endpoint(port=None))
+        ends.append(loopback.open_link(endpoint, loopback.run(peer.network.listen(host, 0, host)), Receipt(0)))
+    loopback.wait_until(lambda: all(peer.accepted for peer in peers))
+    return endpoint, peers, ends
+
+
+def drop_packets(end, *, length_min=0, probability=1.0):
+    """Let the kernel drop packets of at least `length_min` bytes that arrive at the socket of `end`."""
+    instructions = [
+        (_BPF_LOAD_LENGTH, 0, 0, 0),
+        (_BPF_JUMP_IF_AT_LEAST, 0, 3, length_min),
+        (_BPF_LOAD_WORD, 0, 0, _BPF_RANDOM),
+        (_BPF_JUMP_IF_AT_LEAST, 1, 0, int(probability * 0xFFFFFFFF)),
+        (_BPF_RETURN, 0, 0, 0),
+        (_BPF_RETURN, 0, 0, 0xFFFFFFFF),
+    ]
+    program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *item) for item in instructions))
+    option = struct.pack("HP", len(instructions), ctypes.addressof(program))
+    end.link.connection._stream.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, option)

@@ -159,3 +159,16 @@ def test_refused_feedback_is_repeated_once_k_binds_although_the_next_stage_canno
         cluster.scheduler.run_for(3)
         assert history.newest.step > paused_step + 10
     finish_job(cluster)
+
+
+def test_last_partial_step_closes_soon_after_a_hung_pass():
+    """Bug 721."""
+    settings = {"stage_count": 2, "replica_count": 1, "durable_copies": 1, "batch_microbatches": 1}
+    cluster = create_cluster(batches_per_step=3, microbatch_count=26, pass_seconds=0.3, **settings)
+    while cluster.checkers.forward_counts[1] < 24:
+        cluster.scheduler.run_for(0.01)
+    (passes := cluster.machines[1].process.passes).start_hang()
+    cluster.scheduler.run_for(80)
+    passes.end_hang()
+    cluster.scheduler.run_for(10)
+    assert cluster.is_finished()

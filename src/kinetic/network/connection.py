@@ -15,10 +15,11 @@ from typing import TYPE_CHECKING, Any, cast
 import msgspec
 
 from kinetic.network.addresses import format_address
-from kinetic.network.black_hole import LARGE_READ_BYTES
+from kinetic.network.black_hole import LARGE_READ_BYTES, LARGE_WRITE_BYTES
 from kinetic.network.framing import HEARTBEAT, LINK_END, LINK_START, FrameReader, PeerError, append_frame
 from kinetic.network.handshake import HANDSHAKE_FRAME_BYTES_MAX, Handshake
 from kinetic.network.links import SocketLink
+from kinetic.network.tcp_info import TcpInfo, read_tcp_info
 
 if TYPE_CHECKING:
     from kinetic.network.network import Network
@@ -30,12 +31,12 @@ _TICKS_BEFORE_PROBE = 5
 _REUSE_SILENT_TICKS_MAX = 1  # of a connection that still awaits an end marker
 _EXTENSION_COUNT_MAX = 12  # with the last timeout, 8.5 failure timeouts
 _BLOCKED_EXTENSION_COUNT = 2
+_BLOCKED_TIMEOUT_COUNT = 2  # of TCP, for one segment
 # An acceptor cannot probe a dialer that stalls before it has named itself. No other work waits for such a link.
 _ACCEPT_TIMEOUT_TICKS = 8 * TICKS_PER_TIMEOUT
 _RAW_PAYLOAD_BYTES_MIN = 64 << 10
 _SLICE_BYTES = 256 << 10  # its copies and its ciphertext stay in the processor's cache
 _SLICES_PER_ITERATION = 4  # of the event loop, for each link
-_TCP_INFO = struct.Struct("68xI")  # Linux's struct tcp_info, up to tcpi_rtt in microseconds
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 _CLOSED_BY_PEER = "closed by the peer"
 
@@ -66,6 +67,10 @@ class Connection(asyncio.BufferedProtocol):
         self._extension_count = 0  # since the last byte arrived
         self._idle_ticks = 0
         self.has_large_read = False  # since the network's last tick
+        self._has_large_write = False  # since the last sample without a pending retransmission
+        self._sampled = TcpInfo()  # that sample
+        self._lost_count = 0  # up to that sample
+        self.is_output_blocked = False  # a large write keeps timing out, although the peer is heard
 
     @property
     def is_blocked(self) -> bool:
@@ -128,6 +133,7 @@ class Connection(asyncio.BufferedProtocol):
             frames, self._frames = self._frames, bytearray()  # The stream keeps a reference.
             self._idle_ticks = 0
             self._network.bytes_sent += len(frames)
+            self._has_large_write |= len(frames) >= LARGE_WRITE_BYTES
             stream.write(frames)
 
     def close_link(self) -> None:
@@ -182,11 +188,26 @@ class Connection(asyncio.BufferedProtocol):
 
     def read_round_trip_seconds(self) -> float:
         """Return the kernel's smoothed round-trip time, or 0 without a connection."""
-        with suppress(OSError):  # The socket may be closed already.
-            if self._stream and (tcp_socket := self._stream.get_extra_info("socket")):
-                data = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-                return float(_TCP_INFO.unpack(data)[0] / 1e6)
-        return 0.0
+        return (read_tcp_info(self._stream) or TcpInfo()).round_trip_microseconds / 1e6
+
+    def sample_output(self) -> tuple[int, int, bool]:
+        """Return the segments that were sent and lost since the last call, and whether a large write has arrived.
+
+        A connection that awaits a retransmission reports them afterwards, so a failed peer causes no losses.
+        """
+        info = read_tcp_info(self._stream) or self._sampled
+        is_blocked = info.timeout_count >= _BLOCKED_TIMEOUT_COUNT and self._has_large_write
+        self.is_output_blocked = is_blocked and self._silent_ticks < _TICKS_BEFORE_PROBE
+        if info.timeout_count:
+            return 0, 0, False
+        previous, self._sampled = self._sampled, info
+        lost_count = max(0, info.retransmitted_count - info.duplicate_count - self._lost_count)
+        self._lost_count += lost_count
+        has_arrived = (
+            self._has_large_write and info.acknowledged_bytes - previous.acknowledged_bytes >= LARGE_WRITE_BYTES
+        )
+        self._has_large_write &= info.unacknowledged_count > 0
+        return (info.sent_count - previous.sent_count) % (1 << 32), lost_count, has_arrived
 
     def check_liveness(self, *, has_stalled: bool) -> None:
         """Run one tick: probe a silent peer or close the link, and send a heartbeat if this end has sent nothing."""
@@ -213,7 +234,7 @@ class Connection(asyncio.BufferedProtocol):
         if self._frames:
             parts.append(memoryview(self._frames))
             self._frames = bytearray()
-        self._idle_ticks = 0
+        self._idle_ticks, self._has_large_write = 0, True
         for _ in range(_SLICES_PER_ITERATION):
             pieces, free_bytes = [], _SLICE_BYTES
             while parts and free_bytes > 0:

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import socket
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -13,11 +14,11 @@ import msgspec
 from kinetic.errors import ConfigError
 from kinetic.network.addresses import format_address
 from kinetic.network.admission import Listener, connect_socket, probe_process
-from kinetic.network.black_hole import BlackHoleDetector
 from kinetic.network.connection import TICKS_PER_TIMEOUT, Connection
 from kinetic.network.credentials import TlsContexts
 from kinetic.network.handshake import Handshake
 from kinetic.network.links import SocketLink
+from kinetic.network.path_monitor import PathMonitor
 from kinetic.network.pool import ConnectionPool
 from kinetic.protocol.context import ignore_event
 
@@ -82,7 +83,7 @@ class Network:
         self._probed_addresses: set[str] = set()  # in this tick; TCP would repeat a lost probe only after a second
         self._logged_subjects: set[str] = set()  # the processes about which a line was logged recently
         self._listener: Listener | None = None
-        self.black_hole = BlackHoleDetector(failure_timeout_seconds)
+        self.paths = PathMonitor(failure_timeout_seconds)
         self._is_closed = False
         self._drained = asyncio.Event()
         self._ticked_at = self.loop.time()
@@ -158,7 +159,7 @@ class Network:
         if self._connections and stall_seconds > self.failure_timeout_seconds / 2:
             self._log_periodically(self.address, f"This process's event loop did not run for {stall_seconds:.1f} s")
         self._probed_addresses.clear()
-        self._detect_black_hole()
+        self.paths.run_tick(time.monotonic(), self.address, self._connections)
         for connection in list(self._connections):
             connection.check_liveness(has_stalled=stall_seconds > self.tick_seconds)
         self._pool.run_tick(self._ticked_at)
@@ -211,20 +212,6 @@ class Network:
                 connection.note_progress()
             elif connection.probe_address == address and state == "responsive":
                 connection.extend_timeout()
-
-    def _detect_black_hole(self) -> None:
-        blocked_hosts, has_large_read, was_detected = set(), False, self.black_hole.is_detected
-        for connection in self._connections:
-            if connection.has_large_read or connection.is_blocked:
-                host = connection.probe_address.rpartition(":")[0]
-                if host not in ("", self.address.rpartition(":")[0]):
-                    has_large_read |= connection.has_large_read
-                    blocked_hosts |= {host} if connection.is_blocked else set()
-                connection.has_large_read = False
-        self.black_hole.update_verdict(self.loop.time(), len(blocked_hosts), has_large_read=has_large_read)
-        if self.black_hole.is_detected and not was_detected:
-            hosts = ", ".join(sorted(blocked_hosts))
-            logger.warning("Only small packets arrive from %s, so this worker takes no batches. Check the MTU.", hosts)
 
     def _get_resume_id(self) -> str:
         return self._resume_id + ("" if self.epoch is None else f"/{self.epoch}")

@@ -104,6 +104,10 @@ class Backoff:
         self._seconds = (
             min(2 * self._seconds, _BACKOFF_RATIO_MAX * self._seconds_min) if is_repeated else self._seconds_min
         )
+        self.extend_period(now)
+
+    def extend_period(self, now: float) -> None:
+        """The newest failure still lasts."""
         self.ends_at = now + self._seconds
 
 

@@ -14,7 +14,8 @@ mostly sleeps, so the host keeps it busy during the second. A relapse doubles th
 On shared hardware, healthy processes stall too. The *noise* of a job, from 0 to 1, follows their `stall_share`, and
 makes the stall test more tolerant and slower (journal/noisy-hosts.md).
 
-A process is also slow while its round trips to several peers are all far longer than those peers' own.
+A process is also slow while its round trips to several peers are all far longer than those peers' own, and
+while its machine loses packets.
 """
 
 import math
@@ -23,6 +24,7 @@ from collections import deque
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import LAG_SLOWDOWN
 
+LOSSY_SLOWDOWN = 100.0  # A lost packet costs as much as many steps, so a small share of the batches is too much.
 _RECOVERY_SLOWDOWN = 1.5
 _STALL_DISCOUNT = 0.4  # from `LAG_SLOWDOWN`, since the start of a stall is not observed
 _CONTENTION_SLACK = 0.25  # which interrupts and a hypervisor cause on a quiet machine too
@@ -100,7 +102,9 @@ class LagDetector:
         self._timeout_seconds, self._contention_min = plan.failure_timeout_seconds, plan.workers_per_core
         self.usual_contention = math.inf  # of the job's other processes; see `ProcessLoad.contention`
         self.is_slow = False
-        self.is_input_blocked = False  # the host's verdict that large packets do not reach this process
+        # The host's verdicts that large packets do not reach this process, and that they do not leave it.
+        self.is_input_blocked = self.is_output_blocked = False
+        self._is_lossy = False
         self._stall_share = self._long_stall_share = self._noise = 0.0
         self._stalls, self._passes = _DelayTest(), _DelayTest()
         self._pass_seconds = 0.0  # the usual time of the recent passes
@@ -116,7 +120,8 @@ class LagDetector:
     @property
     def slowdown(self) -> float:
         """The estimated slowdown, which is at least `LAG_SLOWDOWN` while `is_slow`, and otherwise 1."""
-        return max(LAG_SLOWDOWN, self._stalls.slowdown, self._passes.slowdown) if self.is_slow else 1.0
+        slowdown_min = LOSSY_SLOWDOWN if self._is_lossy else LAG_SLOWDOWN
+        return max(slowdown_min, self._stalls.slowdown, self._passes.slowdown) if self.is_slow else 1.0
 
     @property
     def stall_share(self) -> float:
@@ -154,6 +159,11 @@ class LagDetector:
 
     def set_usual_stall_share(self, share: float) -> None:
         self._noise = min(1.0, max(0.0, (share - _NOISY_SHARES[0]) / (_NOISY_SHARES[1] - _NOISY_SHARES[0])))
+
+    def set_packet_loss(self, now: float, *, is_lossy: bool) -> None:
+        """Take the host's verdict on random losses. `is_output_blocked` counts too: no copy could be read."""
+        self._is_lossy = is_lossy or self.is_output_blocked
+        self._update_verdict(now)
 
     def record_stall(self, now: float, seconds: float, stall_seconds: float) -> None:
         """The process was stalled for `stall_seconds` of the `seconds` before `now`."""
@@ -225,7 +235,7 @@ class LagDetector:
         return slowdown + self._noise * max(0.0, noisy_slowdown - slowdown)
 
     def _update_verdict(self, now: float) -> None:
-        if self.is_slow == (self._stalls.is_slow or self._passes.is_slow or self._has_slow_links):
+        if self.is_slow == (self._stalls.is_slow or self._passes.is_slow or self._has_slow_links or self._is_lossy):
             return
         if not self.is_slow:
             is_relapse = now - self._changed_at < self._timeout_seconds / 2 + 16 * self._pass_seconds

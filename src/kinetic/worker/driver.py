@@ -223,7 +223,10 @@ class Driver(ServiceHost):
             self._loop.call_later(self._plan.tick_seconds, self._handle_tick)
             self._delay_passes_after_stall()
             self._echoes.send_request()
-            self.detector.is_input_blocked = self.network.black_hole.is_detected
+            paths = self.network.paths
+            self.detector.is_input_blocked = paths.input_black_hole.is_detected
+            self.detector.is_output_blocked = paths.output_black_hole.is_detected
+            self.detector.set_packet_loss(time.monotonic(), is_lossy=paths.packet_loss.is_detected)
             if time.monotonic() - self._sampled_at >= self._plan.heartbeat_seconds:
                 self._sampled_at = time.monotonic()
                 self._meter.take_sample(

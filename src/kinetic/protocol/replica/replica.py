@@ -163,7 +163,8 @@ class Replica:
         if is_silent and not (is_downstream_reachable or is_leader_silent):
             self._reconnect_deadline = now + _RECONNECT_TIMEOUTS * timeout
         is_cut_off = is_silent and is_downstream_reachable and now > self._reconnect_deadline
-        self.is_stranded = is_leader_lost or is_cut_off or self._host.detector.is_input_blocked
+        is_blocked = self._host.detector.is_input_blocked or self._host.detector.is_output_blocked
+        self.is_stranded = is_leader_lost or is_cut_off or is_blocked
         if self.is_stranded:
             self.inbox.give_up_attempts()
         version = self._contributor.version
@@ -323,7 +324,8 @@ class Replica:
 
     def _is_share_final(self, version: Version | None) -> bool:
         """Return whether to stop waiting for the rest of a share, which a failure or a new table may have rerouted."""
-        batch_seconds = 1 / (self._meter.capacity or math.inf)
+        seconds_max = max(self._plan.failure_timeout_seconds, self._meter.get_batch_seconds())
+        batch_seconds = min(1 / (self._meter.capacity or math.inf), seconds_max)  # A hung pass lowers the capacity.
         if self._contributor.timer.has_expired(self._added_at, self._plan.tick_seconds / 2, batch_seconds):
             return True
         return not (self._has_space(version) if self._updates_on_forward else self._buffer.attempts)

@@ -96,7 +96,11 @@ class SpeedMeter:
             slowdown = max(slowdown, self._detector.slowdown / self._compute_handicap())
         else:  # One long stall is no lag.
             slowdown = min(slowdown, LAG_SLOWDOWN * self._detector.contention)
-        return 1 / (self._get_batch_seconds() * slowdown)
+        return 1 / (self.get_batch_seconds() * slowdown)
+
+    def get_batch_seconds(self) -> float:
+        """Return the usual time of a batch's passes."""
+        return self._forward_seconds + (self._backward_seconds or self._has_backward * self._forward_seconds)
 
     def start_pass(self, elapsed: Clocks | None = None) -> None:
         """`elapsed` continues the pass of a `suspend_pass` call."""
@@ -171,11 +175,8 @@ class SpeedMeter:
         competing_seconds = self._host.competing_seconds - self._competing_seconds
         return self._host.pass_clock - self._started_clock - competing_seconds
 
-    def _get_batch_seconds(self) -> float:
-        return self._forward_seconds + (self._backward_seconds or self._has_backward * self._forward_seconds)
-
     def _compute_handicap(self) -> float:
-        ratio = self._get_batch_seconds() * self.usual_capacity
+        ratio = self.get_batch_seconds() * self.usual_capacity
         return ratio if ratio >= _HANDICAP_MIN and self._counts.total() > 2 * _SETTLED_PASSES else 1.0
 
     def _follow_verdict(self) -> None:

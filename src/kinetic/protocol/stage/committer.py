@@ -4,6 +4,7 @@ Versions are committed one at a time. The snapshot at a cut is taken at once and
 need not wait.
 """
 
+import re
 import zlib
 from collections import deque
 from collections.abc import Callable, Iterable
@@ -16,6 +17,7 @@ from msgspec.structs import replace
 from kinetic.interfaces import Tensors
 from kinetic.protocol.context import Context, Stall
 from kinetic.protocol.host import CopyRequest, CopyResult
+from kinetic.protocol.lag import LOSSY_SLOWDOWN
 from kinetic.protocol.lineage import extend_lineage, get_commit_lineage
 from kinetic.protocol.records import (
     Commit,
@@ -54,6 +56,11 @@ class _Replication:
     copies: dict[str, str] = field(default_factory=dict)  # worker id by host
     addresses: list[str] = field(default_factory=list)  # of the disks that have a copy
     late_at: float = float("inf")  # from then on, one more disk is asked for the last copy
+
+
+def _rank_address(disk: Member) -> tuple[list[tuple[int, str]], str]:
+    """Order the parts of an address by their numeric value."""
+    return [(len(part), part) for part in re.split(r"\W", disk.address)], disk.worker_id
 
 
 class Committer:
@@ -145,20 +152,31 @@ class Committer:
         """Prefer this worker's disk, then its stage's, then other stages', slow workers', and other zones' last.
 
         With standbys the last copy goes to another stage of this zone, so that they can continue a stage that is cut
-        off as a whole.
+        off as a whole. Machines with close addresses tend to be cut off together, so a stage that has a choice takes
+        its lowest address, and the highest of its own or of that other stage.
         If `is_stopped`, workers that have left their stages follow, since they keep their disks available for the
         leaders that may need them.
         """
+        replicas, borrowed = list(replicas), list(borrowed)
+        lossy_ids = {item.member.worker_id for item in replicas + borrowed if item.slowdown >= LOSSY_SLOWDOWN}
         loads = {self._context.member: self._host.load} if self._context.member.stores_copies else {}
         loads |= {item.member: item.load for item in replicas if not item.member.is_standby}
         others = {item.member: item.load for item in borrowed if not item.member.is_standby}
-        near_disks = [disk for disk in others if not self._is_remote(disk)]
+        near_disks = [disk for disk in others if not (self._is_remote(disk) or disk.worker_id in lossy_ids)]
+        if (count := len(loads)) > self._plan.durable_copies > 2:  # One copy is on this disk.
+            local = [disk for disk in loads if disk == self._context.member]
+            lowest, *rest = sorted(loads.keys() - local, key=_rank_address)
+            loads = {disk: loads[disk] for disk in (*local, lowest, *reversed(rest))}
+            near_disks[:count] = sorted(near_disks[:count], key=_rank_address, reverse=True)
         if self._plan.has_standbys and near_disks and len(loads) >= self._plan.durable_copies > 1:
             disk, items = self._select_outside_disk(near_disks), list(loads.items())
             items.insert(self._plan.durable_copies - 1, (disk, others[disk]))
             loads = dict(items)
         loads |= others
-        slowdowns = {disk: load.contention for disk, load in loads.items()}
+        slowdowns = {
+            disk: LOSSY_SLOWDOWN if disk.worker_id in lossy_ids and disk != self._context.member else load.contention
+            for disk, load in loads.items()
+        }
         self._leaving_disks = {disk for disk, load in loads.items() if load.is_leaving}
         limit = SLOWDOWN_RATIO * min(slowdowns.values(), default=1.0)
         self._disks = sorted(

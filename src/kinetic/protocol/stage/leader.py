@@ -231,6 +231,8 @@ class Leader:
         """Return whether a handover, step or snapshot has failed, or another replica might reach the disks or store."""
         if self._committer.has_lost_snapshot or self._handover.is_overdue:
             return True
+        if self._host.detector.is_output_blocked and self._has_candidate():  # A transfer would not arrive.
+            return True
         if self._stepper and self._stepper.pass_sequence.has_gap:
             return True
         if self._stepper and self._stepper.is_hung and self._has_candidate() and not self._has_recent_stall():
