@@ -2,8 +2,10 @@
 
 import pytest
 
+from tests.simulation.cluster import Cluster
+from tests.simulation.pools import start_pool
 from tests.simulation.progress import run_until
-from tests.simulation.standbys import start_cluster
+from tests.simulation.standbys import measure_goodput, start_cluster
 from tests.simulation.test_rollbacks import start_machines, start_stage
 from tests.simulation.test_store_recovery import stop_machines
 
@@ -56,6 +58,50 @@ def test_one_half_of_the_machines_continues_the_chain():
     cluster = start_job(6, 1)
     split_machines(cluster, [machine for stage in range(3) for machine in cluster.get_machines(stage)])
     assert_saves_resume(cluster)
+
+
+def test_halves_that_each_lack_a_saved_version_wait_and_lose_no_step():
+    """Bug 981. Either half could continue the chain only from before a saved step, which the checkers forbid."""
+    cluster = start_job(6, 1)
+    rate, halves = measure_goodput(cluster, 2), (cluster.machines[:3], cluster.machines[3:])
+    split_machines(cluster, halves[0])
+    saved = {stage: record.commit for stage, record in cluster.commit_records.items()}
+    for half in halves:
+        worker_ids = {machine.disk.worker_id for machine in half}
+        assert any(worker_ids.isdisjoint(commit.locations) for commit in saved.values())
+    cluster.scheduler.run_for(20)
+    cluster.network.remove_partition(cluster.network.partitions[0])
+    assert measure_goodput(cluster, _RESUME_SECONDS) > rate / 2
+
+
+@pytest.mark.parametrize("count", [6, 12])
+def test_saves_resume_after_the_lowest_addresses_are_cut_off(monkeypatch, count):
+    """Bug 981. Those have the first slots of each stage, and lead only the last stage."""
+    add_machine, start_process = Cluster.add_machine, Cluster.start_process
+
+    def add_numbered_machine(cluster, stage, slot, _, host):
+        return add_machine(cluster, stage, slot, f"10.0.0.{4 * slot + stage}", host)
+
+    def start_in_order(cluster, machine):
+        rank = machine.slot if machine.stage == 3 else 5 - machine.slot
+        cluster.scheduler.call_later(0.2 * rank, start_process, cluster, machine)
+
+    monkeypatch.setattr(Cluster, "add_machine", add_numbered_machine)
+    monkeypatch.setattr(Cluster, "start_process", start_in_order)
+    cluster = start_job(4, 6)
+    split_machines(cluster, [machine for machine in cluster.machines if 4 * machine.slot + machine.stage < count])
+    cluster.scheduler.run_for(_RESUME_SECONDS)
+    assert all(measure_goodput(cluster, 2) for _ in range(3))
+
+
+def test_no_worker_moves_while_a_partition_stalls_the_chain():
+    """Bug 1320. The records list only the replicas that their leaders reach."""
+    cluster, pool = start_pool(3, 6)
+    holder_ids = cluster.commit_records[2].commit.locations
+    split_machines(cluster, [machine for machine in cluster.machines if machine.disk.worker_id in holder_ids])
+    cluster.scheduler.run_for(5)
+    assert not measure_goodput(cluster, 30)
+    assert not pool.counts["moves"]
 
 
 @pytest.mark.parametrize("stage", [1, 5])

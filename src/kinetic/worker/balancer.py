@@ -3,6 +3,8 @@
 Any worker that watches the job runs it, and publishes the result by a swap of the `PoolRecord`. Vacant slots go to
 spares at once. Further spares, and the workers of other stages, go one by one to the stage whose step takes longest,
 and the shortest sequence that shortens the job's step enough is kept. So a spare is a worker that would add no speed.
+
+The pool is divided only while every stage steps. In a partition, a leader lists only the replicas that it reaches.
 """
 
 import itertools
@@ -25,6 +27,7 @@ _SPARE_GAIN_RATIO, _MOVE_GAIN_RATIO, _MARGINAL_GAIN_RATIO = 1.03, 1.08, 1.01
 # In failure timeouts: how long a new division must stay necessary. The long delay lets restarting workers return.
 _SHORT_DELAY_TIMEOUTS, _LONG_DELAY_TIMEOUTS = 3, REPLACEMENT_TIMEOUTS + 1
 _SPARE_EXPIRY_TIMEOUTS = SPARE_RENEWAL_TIMEOUTS + 1.4  # within the short delay
+_STALL_TIMEOUTS, _STALL_STEPS = 2, 2  # A stage has stalled after both without a step, the latter of the whole chain.
 
 _Transfer = tuple[str, int | None, int]  # a worker id, the stage that it leaves (None for a spare), and its new stage
 
@@ -36,6 +39,7 @@ class Balancer:
         self.expired_spares: dict[str, int] = {}  # the revisions by worker id
         self._number = -1  # of the pool record that the next two times refer to
         self._needed_since = self._doubted_since = math.inf
+        self._steps: dict[int, tuple[int, float]] = {}  # each stage's step, and the time of its first reading
 
     @property
     def is_deciding(self) -> bool:
@@ -66,7 +70,8 @@ class Balancer:
             return replace(pool, moves=moves | fills)
         if fills := self._serve_lost_stages(records, moves):
             return replace(pool, moves=moves | fills, number=pool.number + 1)
-        if len(records) < self._plan.stage_count or not records[0].step or policy.list_unserved_stages():
+        has_stall = self._detect_stall(now, records)
+        if len(records) < self._plan.stage_count or not records[0].step or has_stall or policy.list_unserved_stages():
             self._needed_since = self._doubted_since = math.inf
             return pool
         self._meter.add_observation(now, records, pool.costs)
@@ -83,6 +88,14 @@ class Balancer:
             return pool if moves or is_needed else proposal  # The moves are complete.
         self._needed_since = self._doubted_since = math.inf
         return replace(proposal, number=pool.number + 1) if proposal != pool else pool
+
+    def _detect_stall(self, now: float, records: Sequence[CommitRecord]) -> bool:
+        for stage, record in enumerate(records):
+            if self._steps.get(stage, (None,))[0] != record.step:
+                self._steps[stage] = record.step, now
+        seconds = _STALL_TIMEOUTS * self._plan.failure_timeout_seconds
+        seconds += _STALL_STEPS * sum(record.step_seconds for record in records)
+        return any(now - read_at > seconds for _, read_at in self._steps.values())
 
     def _update_spares(self, now: float, spares: Mapping[str, tuple[str, int]]) -> dict[str, str]:
         """Return the failure domain of each spare that is not known to have exited or taken a slot."""
