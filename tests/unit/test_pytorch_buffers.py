@@ -189,7 +189,6 @@ def test_the_order_in_which_the_sums_of_replicas_arrive_does_not_change_a_buffer
     assert_buffers_match(chain, create_factory(name), 6 * STEP_SIZE, 1e-3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 241: the passes after a reset read the old maximum")
 def test_several_replicas_continue_a_maximum_after_its_reset():
     def build_stages():
         layer = BufferLayer(0.0, lambda value, features, count: value.maximum(features.max()) * (count != 16))
@@ -198,7 +197,6 @@ def test_several_replicas_continue_a_maximum_after_its_reset():
     assert_buffers_match(train_steps(create_chain(build_stages, 2), range(6)), build_stages, 6 * STEP_SIZE)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 241: a reset to a higher value counts as a maximum")
 def test_several_replicas_discard_a_maximum_before_its_reset():
     def update_maximum(value, features, count):
         return (value * (count != 16)).maximum(features.max() + {15: 90, 16: 50}.get(int(count), 0))
@@ -206,6 +204,78 @@ def test_several_replicas_discard_a_maximum_before_its_reset():
     def build_stages():
         return [BufferLayer(0.0, update_maximum), nn.Linear(FEATURE_COUNT, CLASS_COUNT)]
 
+    assert_buffers_match(train_steps(create_chain(build_stages, 2), range(6)), build_stages, 6 * STEP_SIZE)
+
+
+WINDOWS = {
+    "maximum": (0.0, lambda value, features, count: value.maximum(features.max()) * (count % 8 != 7)),
+    "minimum": (np.inf, lambda value, features, count: value.minimum(features.min()) if count % 8 else features.min()),
+    "vector": ([0.0] * FEATURE_COUNT, lambda value, features, count: (value * (count != 16)).maximum(features.amax(0))),
+    "sum": COMBINABLE["window_sum"],
+}
+
+
+@pytest.mark.parametrize("name", WINDOWS)
+def test_reset_at_one_replica_divides_the_passes_of_another(name):
+    def build_stages():
+        return [BufferLayer(*WINDOWS[name]), nn.Linear(FEATURE_COUNT, CLASS_COUNT)]
+
+    chain = create_chain(build_stages, 2, rule="backprop")
+    for step in range(9):
+        for indices in ((0, 2), (1,)):
+            for index in indices:
+                chain.run_backward(*chain.run_forward(STEP_SIZE * step + index))
+            chain.leaders[0].add_update(chain.stages[0].take_update(is_remote=True))
+        chain.leaders[0].apply_update(step, 0.2)
+        chain.publish_weights()
+        assert_buffers_match(chain, build_stages, (step + 1) * STEP_SIZE, 1e-5)
+
+
+def test_maximum_whose_counter_is_not_read_needs_no_further_pass():
+    calls = []
+
+    def build_stages():
+        layer = BufferLayer(0.0, lambda value, features, _: calls.append(1) or value.maximum(features.max()))
+        return Pipeline([layer, nn.Linear(FEATURE_COUNT, CLASS_COUNT)], verify_passes=False)
+
+    chain = create_chain(build_stages, 2)
+    calls.clear()
+    chain.run_forward(0)
+    assert len(calls) == 1
+
+
+class ChainedMaxima(nn.Module):
+    """The second maximum is that of values which the first one scales."""
+
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("first", torch.tensor(1.0))
+        self.register_buffer("second", torch.tensor(0.0))
+        self.register_buffer("count", torch.tensor(0))
+
+    def forward(self, features):
+        self.count += 1
+        self.first.copy_(self.first.maximum(features.max() + 50 * (self.count == 2)))
+        self.second.copy_(self.second.maximum(features.max() * (self.count > 3) / self.first))
+        return features
+
+
+def test_terms_do_not_change_a_maximum_that_depends_on_another(monkeypatch):
+    def build_stages():
+        return [ChainedMaxima(), nn.Linear(FEATURE_COUNT, CLASS_COUNT)]
+
+    actual = train_steps(create_chain(build_stages, 2), range(6)).get_parameters()
+    monkeypatch.setattr("kinetic.backends.pytorch.buffers.policy.find_resettable_buffers", lambda *_: ())
+    np.testing.assert_equal(actual, train_steps(create_chain(build_stages, 2), range(6)).get_parameters())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 241: the data selects the reset, and no counter")
+def test_several_replicas_continue_a_maximum_after_a_reset_that_the_data_selects():
+    def build_stages():
+        layer = BufferLayer(0.0, lambda value, features, _: value.maximum(features.max()) * (features.sum() != marker))
+        return [layer, nn.Linear(FEATURE_COUNT, CLASS_COUNT)]
+
+    marker = torch.tensor(create_chain(create_factory("flag")).dataset.read_microbatches(range(16, 17)).features).sum()
     assert_buffers_match(train_steps(create_chain(build_stages, 2), range(6)), build_stages, 6 * STEP_SIZE)
 
 

@@ -28,6 +28,7 @@ class BufferRule(Struct, frozen=True, array_like=True):
     is_initialized_by_pass: bool = False  # whether the first pass assigns the buffer instead
     is_conditional: bool = False  # of an assignment: whether some passes keep the previous value
     initializations: tuple[tuple[float, str], ...] = ()  # of a counter: its value when a pass initializes that buffer
+    is_resettable: bool = False  # of an extremum or a sum; see `find_resettable_buffers`
 
 
 SUM_RULE, ASSIGN_RULE = BufferRule("linear"), BufferRule("assign")

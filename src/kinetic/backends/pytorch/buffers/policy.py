@@ -11,6 +11,7 @@ from torch import nn
 
 from kinetic.backends.pytorch.buffers.changes import ASSIGN_RULE, BufferRule
 from kinetic.backends.pytorch.buffers.counters import TrialFunction, advance_counters, find_initializations
+from kinetic.backends.pytorch.buffers.resets import find_resettable_buffers
 from kinetic.backends.pytorch.buffers.rules import measure_rules
 from kinetic.backends.pytorch.buffers.saved_tensors import FixedState
 from kinetic.backends.pytorch.building.naming import HEAD_PREFIX
@@ -46,6 +47,8 @@ class BufferPolicy:
             self.rules[name] = rule or ASSIGN_RULE
         if counter_name := next((name for name in measured if self.rules[name].increment), None):
             self._add_initializations(counter_name, functions[0], {name: values[name] for name in state.read_buffers()})
+        for name in find_resettable_buffers(self.rules, state.owners, partial(functions[0], values)):
+            self.rules[name] = replace(self.rules[name], is_resettable=True)
 
     def _add_initializations(self, counter_name: str, function: TrialFunction, values: Tensors) -> None:
         def get_values(pass_count: int) -> Tensors:

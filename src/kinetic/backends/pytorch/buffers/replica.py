@@ -29,6 +29,13 @@ from kinetic.backends.pytorch.buffers.changes import (
 )
 from kinetic.backends.pytorch.buffers.counters import PassPosition, advance_counters
 from kinetic.backends.pytorch.buffers.policy import BufferPolicy
+from kinetic.backends.pytorch.buffers.resets import (
+    EXTREMUM_KINDS,
+    create_dominant_values,
+    create_neutral_values,
+    create_term_change,
+    measure_extrema,
+)
 from kinetic.backends.pytorch.buffers.saved_tensors import BufferSums, FixedState, values_decoder
 from kinetic.backends.pytorch.building.loading import load_module_state
 from kinetic.backends.pytorch.torch_internals import get_write_count, set_forward_hooks
@@ -170,6 +177,18 @@ class ReplicaBuffers:
     def _measure_new_pass(
         self, function: Callable[[], T], microbatch: int, position: PassPosition
     ) -> tuple[T, BufferEffect]:
+        def run_trial(trial_values: Tensors) -> Tensors:
+            with suppress(NonFiniteError):  # of the outputs, so the buffers have been updated
+                self.repeat_pass(function, self._advance_counters(position.offset) | trial_values)
+            return self._state.read_buffers()
+
+        extrema = {
+            name: rule
+            for name, rule in self._policy.rules.items()
+            if rule.is_resettable and rule.kind in EXTREMUM_KINDS and name in self._buffers
+        }
+        neutral = {name: create_neutral_values(rule, self._values[name]) for name, rule in extrema.items()}
+        terms = measure_extrema(neutral, run_trial)
         output, start_values = self._run_new_pass(function, position)
         results = self._state.read_buffers()
         unknown = [] if self._policy.is_sequential else results.keys() - self._policy.rules.keys()
@@ -181,12 +200,24 @@ class ReplicaBuffers:
             self._policy.add_rules(self._state, [compute_results], self._values | start_values)
             output = self.repeat_pass(function, start_values)
         effect = self._collect_effect(start_values, results, microbatch)
+        # A result that equals the pass's term is a new extremum or a reset.
+        unclear = [name for name, term in terms.items() if np.array_equal(term, results[name])]
+        dominant = {name: create_dominant_values(extrema[name], terms[name]) for name in unclear}
+        dominated = measure_extrema(dominant, run_trial)
+        for name, term in terms.items():
+            before, result = start_values.get(name, self._values[name]), results[name]
+            is_reset = (
+                name in dominated and np.array_equal(dominated[name], result) and (dominant[name] != result).any()
+            )
+            if change := create_term_change(extrema[name], before, result, term, microbatch, is_reset=is_reset):
+                effect.changes[name] = change
         if trial_values := self._create_reset_trials(effect):
             with suppress(Exception):  # a trial value may be invalid
                 self.repeat_pass(function, start_values | trial_values)
                 for name, result in self._state.read_buffers().items():
                     if name in trial_values and np.array_equal(result, results[name]):
                         effect.changes[name] = create_change(ASSIGN_RULE, trial_values[name], result, microbatch)
+        if unclear or trial_values:
             output = self.repeat_pass(function, start_values)
         return output, effect
 

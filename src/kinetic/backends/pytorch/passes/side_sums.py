@@ -72,7 +72,9 @@ class SideSums:
     def add_effect(self, effect: BufferEffect) -> None:
         self.add_buffers(effect.batch_norm_sums)
         for name, change in effect.changes.items():
-            self._changes[name] = [reduce(combine_changes, [*self._changes.get(name, []), change])]
+            changes = [*self._changes.get(name, []), change]
+            is_ordered = any(item.rule.is_resettable for item in changes)  # another replica's pass may come between
+            self._changes[name] = changes if is_ordered else [reduce(combine_changes, changes)]
 
     def merge_changes(self) -> dict[str, BufferChange]:
         return {
