@@ -1,5 +1,6 @@
 """Open bugs of state that the checks miss. Each program must be refused, or train as in one PyTorch process."""
 
+import itertools
 from contextlib import suppress
 from functools import partial
 
@@ -17,20 +18,23 @@ from tests.unit import test_contract_optimizers as optimizers
 from tests.unit.test_pytorch_recipes import reopen_model
 
 
-@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 298: a hook's late variable restarts at a failover")
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 298: a hook's generator restarts at a failover")
 def test_hook_variable_that_first_acts_after_the_trial_steps_survives_a_failover():
-    hook = optimizers.create_late_decay_hook
+    hook = optimizers.create_generator_decay_hook
     result = optimizers.run_program(partial(optimizers.create_hooked_optimizer, torch.optim.AdamW, hook, "pre"))
     check_promise(result == optimizers.EXACT or optimizers.NEEDS_STATEFUL in result, result)
 
 
-@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 78: a restart resets a counter before its threshold")
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 78: a restart resets a generator before its threshold")
 def test_unsaved_counter_with_a_late_threshold_survives_a_restart():
     def scale_outputs(layer, values):
         return values * (0.5 if next(layer.counter) > 500 else 1.0)
 
+    def create_generator(layer):
+        layer.counter = (count for count in itertools.count())
+
     with suppress(ConfigError):
-        chain, model = models.create_chain_and_model(models.Program(scale_outputs))
+        chain, model = models.create_chain_and_model(models.Program(scale_outputs, initialize=create_generator))
         for step in range(600):
             model.zero_grad()
             models.compute_loss(model, chain.dataset.read_microbatches(range(step, step + 1))).backward()

@@ -31,7 +31,7 @@ from torch import nn
 from torch.nn import functional
 
 from kinetic.backends.probe_record import ModelChangedError, list_changed_stages
-from kinetic.backends.pytorch.validation import probe
+from kinetic.backends.pytorch.validation import probe, state_checks
 from kinetic.backends.pytorch.validation.rebuild_probe import describe_inputs
 from kinetic.errors import ConfigError
 from kinetic.pytorch import Pipeline
@@ -416,6 +416,12 @@ EXACT_PROGRAMS = {
 }
 REFUSED_PROGRAMS = {
     **{f"count in {name}": partial(scale_later, counter, 2) for name, counter in LAYER_COUNTERS.items()},
+    **{
+        f"count in {name}": partial(scale_later, OTHER_COUNTERS[name], 2)
+        for name in ("nested item", "class", "global", "iterator", "list", "deque")
+    },
+    "late gradient reversal by an item": wrap_transform(partial(reverse_gradient_later, count_in_nested_item)),
+    "late step hook": partial(anneal_in_step_hook, THRESHOLD),
     **{f"permanent cache in {name}": partial(cache_kernel, cache, False) for name, cache in CACHES.items()},
     "annealed temperature": wrap_transform(partial(anneal_temperature, 0.999)),
     "mean of the first batch": wrap_transform(keep_first_mean),
@@ -500,8 +506,16 @@ def test_program_is_refused_at_start(program):
     create_model(partial(program.build_pipeline, verify_passes=False))
 
 
+def test_loss_with_a_late_counter_is_refused_at_start():
+    with pytest.raises(ConfigError, match=r"stage 1 .*not saved \(Pipeline.loss.steps\)"):
+        create_model(anneal_loss().build_pipeline)
+
+
 @parametrize_programs(STOPPED_PROGRAMS)
-def test_program_stops_the_job_once_its_state_has_an_effect(program):
+def test_program_stops_the_job_once_its_state_has_an_effect(program, monkeypatch):
+    """The periodic probes must find these without the checks of counters at start."""
+    monkeypatch.setattr(state_checks, "read_counts", lambda _: {})
+    monkeypatch.setattr("kinetic.backends.pytorch.optimizers.checks.read_hook_counts", lambda _: {})
     chain = create_chain(program.build_pipeline).train_steps(range(3))
     program.trigger()
     with pytest.raises(ConfigError, match=r"repeated pass differs.*register_buffer"):

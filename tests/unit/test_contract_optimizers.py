@@ -476,6 +476,22 @@ def create_late_decay_hook(optimizer, *_):
     return lambda *_: decay_weights(optimizer.param_groups[0]) if next(steps) > 5 else None
 
 
+def create_periodic_decay_hook(optimizer, *_):
+    counts = defaultdict(int)
+
+    def decay_periodically(*_):
+        counts["step"] += 1
+        if counts["step"] % 97 == 0:
+            decay_weights(optimizer.param_groups[0])
+
+    return decay_periodically
+
+
+def create_generator_decay_hook(optimizer, *_):
+    is_late = (step > 5 for step in itertools.count(1))
+    return lambda *_: decay_weights(optimizer.param_groups[0]) if next(is_late) else None
+
+
 def create_hypergradient_hook(optimizer, *_):
     state = {}
 
@@ -717,8 +733,9 @@ PROGRAMS = [
         CountingOptimizer,
     ),
     # Their variables take effect only after the trial steps at start.
-    *define_programs(NEEDS_FLAG, RESTARTS, bind_hook(CountingHook, milestones={"late": [7]})),
-    *define_programs(RESTARTS, RESTARTS, [create_late_decay_hook]),
+    *define_programs(NEEDS_FLAG, NEEDS_STATEFUL, bind_hook(CountingHook, milestones={"late": [7]})),
+    *define_programs(NEEDS_STATEFUL, NEEDS_STATEFUL, [create_late_decay_hook, create_periodic_decay_hook], ALL_KINDS),
+    *define_programs(RESTARTS, RESTARTS, [create_generator_decay_hook]),
     *define_programs(
         *(NEEDS_FLAG, RESTARTS, bind_hook(create_accumulating_hook, get_increment={"late": lambda count: count == 6})),
         optimizer_type=CountingOptimizer,
@@ -840,6 +857,24 @@ def test_each_stage_and_term_has_its_own_state_of_an_object_of_the_pipeline():
         chain.leaders = [chain.model.create_optimizer(stage, state) for stage, state in enumerate(states)]
         chain.publish_weights()
         np.testing.assert_equal(chain.train_steps(range(3, 9)).get_parameters(), expected)
+
+
+def test_a_registered_counter_with_a_late_milestone_is_accepted_beside_a_counter_for_a_log():
+    def create_optimizer(parameters, learning_rate, stateful=None):
+        optimizer, counts = torch.optim.AdamW(parameters.values(), learning_rate), {"step": 0}
+        (stateful if stateful is not None else {})["counts"] = counts
+        log = SimpleNamespace(call_count=0)
+
+        def decay_later(*_):
+            counts["step"], log.call_count = counts["step"] + 1, log.call_count + 1
+            STATISTICS["is_logged"] = log.call_count % 100 == 0
+            if counts["step"] == 9:
+                decay_weights(optimizer.param_groups[0])
+
+        optimizer.register_step_pre_hook(decay_later)
+        return optimizer
+
+    assert run_program(create_optimizer) == EXACT
 
 
 def test_a_registered_scheduler_is_replayed_and_not_loaded_as_well():

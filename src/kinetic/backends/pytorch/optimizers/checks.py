@@ -11,19 +11,29 @@ from torch.overrides import TorchFunctionMode
 
 from kinetic.backends.pytorch.building.parameters import create_layout
 from kinetic.backends.pytorch.optimizers.factory import has_attached_code
+from kinetic.backends.pytorch.optimizers.hook_checks import (
+    UpdaterFactory,
+    find_hook_variables,
+    list_effective_counters,
+    read_hook_counts,
+)
 from kinetic.backends.pytorch.optimizers.updater import TorchUpdater
 from kinetic.backends.pytorch.torch_internals import tree_leaves
+from kinetic.backends.pytorch.validation.layer_counters import Counts, list_increments
 from kinetic.data.factory.seeding import iterate_objects
 from kinetic.errors import ConfigError
 from kinetic.learning.layout import Array
 from kinetic.learning.schedule import StepRate
 
-_UpdaterFactory = Callable[[Array, Array], TorchUpdater]
 _SAVED_STEP_COUNT, _TRIAL_STEP_COUNT = 3, 5
+_STATEFUL_REMEDY = (
+    'Give create_optimizer a parameter `stateful` and register them, as in `stateful["counts"] = counts = '
+    '{"step": 0}`, or pass module-level ones in Pipeline(stateful=...) (docs/contract.md)'
+)
 
 
 def check_updater(
-    create_updater: _UpdaterFactory, model_parameters: Mapping[str, nn.Parameter], model: nn.Module
+    create_updater: UpdaterFactory, model_parameters: Mapping[str, nn.Parameter], model: nn.Module
 ) -> TorchUpdater:
     """Refuse optimizers that would behave differently on `model_parameters`, or after a change of leader.
 
@@ -45,9 +55,9 @@ def check_updater(
     return updater
 
 
-def _check_failover(create_updater: _UpdaterFactory, weights: Array, model: nn.Module) -> None:
+def _check_failover(create_updater: UpdaterFactory, weights: Array, model: nn.Module) -> None:
     """Require that new optimizers that load the saved state make the same steps as those that saved it."""
-    gradient = np.zeros_like(weights)
+    gradient, increments = np.zeros_like(weights), list[Counts]()
 
     def run_steps(updater: TorchUpdater, steps: range) -> list[Any]:
         """Return the rates after `steps`."""
@@ -55,7 +65,9 @@ def _check_failover(create_updater: _UpdaterFactory, weights: Array, model: nn.M
             np.random.default_rng(step).standard_normal(dtype=np.float32, out=gradient)
             with _ModelAccessGuard(model):
                 updater.advance_schedulers(step / updater.job_steps)
+                counts = read_hook_counts(find_hook_variables(updater))
                 updater.apply_gradient(0.01, [True] * len(updater.parameters), StepRate(step, 1.0, 1.0))
+                increments.append(list_increments(counts, read_hook_counts(find_hook_variables(updater))))
         return [float(group.get("lr") or 0) for item in updater.optimizers for group in item.param_groups]
 
     updater = create_updater(weights, gradient)
@@ -72,10 +84,16 @@ def _check_failover(create_updater: _UpdaterFactory, weights: Array, model: nn.M
         difference = "other weights" if rates == expected_rates else f"lr = {rates} instead of {expected_rates}"
         raise ConfigError(
             f"its step depends on variables that are not saved: after {_SAVED_STEP_COUNT} trial steps, a new optimizer "
-            f"that loads the saved state continues with {difference}. Give create_optimizer a parameter `stateful` and "
-            'register them, as in `stateful["counts"] = counts = {"step": 0}`, or pass module-level ones in '
-            "Pipeline(stateful=...) (docs/contract.md)"
+            f"that loads the saved state continues with {difference}. {_STATEFUL_REMEDY}"
         )
+    if len(steps) == _TRIAL_STEP_COUNT:
+        steady = dict(increments[1].items() & increments[2].items())
+        del updater, state, expected_weights
+        if steady and (names := list_effective_counters(create_updater, saved_weights, steady)):
+            raise ConfigError(
+                f"a later step depends on counters that are not saved ({', '.join(names[:8])}), so each new leader "
+                f"would start them anew. {_STATEFUL_REMEDY}"
+            )
 
 
 def _list_groups(optimizers: Sequence[torch.optim.Optimizer], parameters: Mapping[str, nn.Parameter]) -> list[set[str]]:

@@ -30,6 +30,7 @@ from kinetic.backends.pytorch.validation.rebuild_probe import (
     describe_buffers,
     describe_inputs,
 )
+from kinetic.backends.pytorch.validation.variables import Variable, find_variables
 from kinetic.errors import ConfigError
 from kinetic.interfaces import Batch
 from kinetic.learning.layout import Array
@@ -69,7 +70,7 @@ class StateChecker:
             if isinstance(self._evaluate_stage(pipeline, stage, 1), Exception) and targets:
                 self._inputs[stage] = replace(self._inputs[stage], targets={})  # The loss may reject drawn ones.
                 self._evaluate_stage(pipeline, stage, 1)
-            counts = read_counts(pipeline.stages[stage])
+            counts = read_counts(self._find_variables(pipeline, stage))
             training, checksum = self._probe_gradients(pipeline, stage), compute_fixed_checksum(pipeline.stages[stage])
             self._baselines[stage] = _Baseline(training, self._evaluate_stage(pipeline, stage, 0), checksum)
             self._check_counters(pipeline, stage, counts, pass_count)
@@ -77,22 +78,27 @@ class StateChecker:
     def _evaluate_stage(self, pipeline: Pipeline, stage: int, variant: int) -> ModeRecord | Exception:
         return _capture_error(partial(self._create_probe(pipeline, stage).record_pass, False, variant=variant))
 
+    def _find_variables(self, pipeline: Pipeline, stage: int) -> dict[str, Variable]:
+        loss = {"Pipeline.loss": pipeline.loss} if stage == self._stages[0] else {}
+        return find_variables(dict(pipeline.stages[stage].named_modules()) | loss)
+
     def _check_counters(self, pipeline: Pipeline, stage: int, earlier_counts: Counts, pass_count: int) -> None:
         """Refuse the counters that change a result once they have advanced by the job's `pass_count` passes."""
-        module, expected = pipeline.stages[stage], self._baselines[stage].training
-        if not (keys := list_increments(earlier_counts, counts := read_counts(module))) or isinstance(
-            expected, Exception
-        ):
+        variables, expected = self._find_variables(pipeline, stage), self._baselines[stage].training
+        keys = list_increments(earlier_counts, counts := read_counts(variables))
+        if not keys or isinstance(expected, Exception):
             return
         self._probe_gradients(pipeline, stage)
-        increments = {key: count for key, count in list_increments(counts, read_counts(module)).items() if key in keys}
-        with advance_counts(module, increments, pass_count):
+        increments = {
+            key: count for key, count in list_increments(counts, read_counts(variables)).items() if key in keys
+        }
+        with advance_counts(variables, increments, pass_count):
             actual = self._probe_gradients(pipeline, stage) if increments else expected
         # An advanced value may be invalid, as an index is.
         if not isinstance(actual, Exception) and measure_distance(expected, actual) > select_tolerance(
             self._devices[stage]
         ):
-            names = ", ".join(".".join(filter(None, key)) for key in list(increments)[:8])
+            names = ", ".join(list(increments)[:8])
             raise ConfigError(f"stage {stage} depends on a count that is not saved ({names}). {STATE_REMEDY}")
 
     def require_same_passes(self, pipeline: Pipeline, cause: str) -> None:

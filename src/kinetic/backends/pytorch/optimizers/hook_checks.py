@@ -1,0 +1,103 @@
+"""Trial steps that show what a step hook would do with later values of its counters."""
+
+import inspect
+import itertools
+import math
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
+
+import numpy as np
+
+from kinetic.backends.pytorch.optimizers.updater import TorchUpdater
+from kinetic.backends.pytorch.torch_internals import list_step_hooks
+from kinetic.backends.pytorch.validation.layer_counters import (
+    Counts,
+    add_count,
+    advance_counts,
+    list_increments,
+    read_counts,
+)
+from kinetic.backends.pytorch.validation.variables import Variable, find_variables, list_code_constants
+from kinetic.learning.layout import Array
+from kinetic.learning.schedule import StepRate
+
+UpdaterFactory = Callable[[Array, Array], TorchUpdater]
+_FIRST_STEP, _THRESHOLD_COUNT_MAX = 2, 8
+
+
+def find_hook_variables(updater: TorchUpdater) -> dict[str, Variable]:
+    roots: dict[str, object] = {}
+    for index, optimizer in enumerate(updater.optimizers):
+        hooks = [*list_step_hooks(optimizer), vars(optimizer).get("step")]
+        roots |= {f"optimizer {index} hook {position}": [hook] for position, hook in enumerate(hooks)}
+    return find_variables(roots)
+
+
+def read_hook_counts(variables: Mapping[str, Variable]) -> Counts:
+    """A list or a tensor is left out, because a registered object may load its state into it."""
+    return read_counts(
+        {key: item for key, item in variables.items() if type(item.get_value()) in (int, itertools.count)}
+    )
+
+
+def _run_step(updater: TorchUpdater, gradient: Array, step: int, scale: float = 0.01) -> None:
+    np.random.default_rng(step).standard_normal(dtype=np.float32, out=gradient)
+    updater.apply_gradient(scale, [True] * len(updater.parameters), StepRate(step, 1.0, 1.0))
+
+
+def list_effective_counters(create_updater: UpdaterFactory, weights: Array, increments: Counts) -> list[str]:
+    """Return the counters of `increments` that are not saved, if a later value of them changes a step.
+
+    The values are those at the job's end, and around each integer that the hooks refer to, such as a milestone.
+    """
+    gradient, initial_weights = np.zeros_like(weights), weights.copy()
+
+    def start_updater() -> tuple[TorchUpdater, dict[str, Variable]]:
+        weights[:] = initial_weights
+        updater = create_updater(weights, gradient)
+        for step in range(_FIRST_STEP):  # These create the counters that start as missing items.
+            updater.advance_schedulers(step / updater.job_steps)
+            _run_step(updater, gradient, step)
+        return updater, find_hook_variables(updater)
+
+    def run_steps(values: Sequence[Counts], *, is_advanced: bool) -> tuple[Array, list[float]]:
+        (updater, variables), rates = start_updater(), []
+        with advance_counts(variables, unsaved, 0):
+            for step, counts in enumerate(values, _FIRST_STEP):
+                for key, count in counts.items() if is_advanced else ():
+                    add_count(variables[key], count - read_counts({key: variables[key]})[key])
+                _run_step(updater, gradient, step)
+                rates += [float(group.get("lr") or 0) for item in updater.optimizers for group in item.param_groups]
+        return weights.copy(), rates
+
+    with suppress(Exception):  # A later value may be invalid, as an index is.
+        updater, variables = start_updater()
+        counts, state = read_hook_counts(variables), updater.dump_state()
+        increments = {key: increment for key, increment in increments.items() if key in counts}
+        with advance_counts(variables, increments, 1):
+            updater.load_state(state)
+            unsaved = list_increments(counts, read_hook_counts(find_hook_variables(updater)))
+        if unsaved := {key: increments[key] for key in unsaved.keys() & increments.keys()}:
+            values = _select_counts(variables, counts, unsaved, math.ceil(updater.job_steps))
+            del updater, variables, state
+            expected, expected_rates = run_steps(values, is_advanced=False)
+            actual, rates = run_steps(values, is_advanced=True)
+            if rates != expected_rates or not np.allclose(actual, expected, rtol=1e-5, atol=1e-7):
+                return sorted(unsaved)
+    return []
+
+
+def _select_counts(
+    variables: Mapping[str, Variable], counts: Counts, increments: Counts, step_count: int
+) -> list[Counts]:
+    """Return the counters' values before each trial step. A hook may test one before or after it advances it."""
+    values = [item.get_value() for key, item in variables.items() if key not in increments]
+    values += [item for value in values if inspect.isfunction(value) for item in list_code_constants(value.__code__)]
+    ends = {key: counts[key] + increment * (step_count - _FIRST_STEP - 1) for key, increment in increments.items()}
+    ranges = {key: range(counts[key], end, 1 if increments[key] > 0 else -1) for key, end in ends.items()}
+    thresholds = {item for item in values if type(item) is int and item > 1 and any(item in r for r in ranges.values())}
+    return [
+        {key: threshold - offset * increments[key] for key, counted in ranges.items() if threshold in counted}
+        for threshold in sorted(thresholds)[-_THRESHOLD_COUNT_MAX:]
+        for offset in (1, 0)
+    ] + [ends]
