@@ -128,22 +128,27 @@ def test_truncated_voc_is_invalid(tmp_path, writer):
         read_header(Clip("row", path))
 
 
-for_each_stream = pytest.mark.parametrize(
-    ("suffix", "codec", "packet_bytes"),
-    [
-        ("ts", "mp2", 188),
-        ("m2ts", "mp2", 192),
-        ("ac3", "ac3", 384),
-        ("mp2", "mp2", 1152),
-        ("mpg", "mp2", 2048),
-        ("vob", "mp2", 2048),
-        ("mp3", "libmp3lame", 192),
-    ],
+STREAMS = [
+    ("ts", "mp2", 188),
+    ("ts", "aac", 188),
+    ("m2ts", "mp2", 192),
+    ("mpg", "mp2", 2048),
+    ("vob", "mp2", 2048),
+]
+RAW_STREAMS = [("ac3", "ac3", 384), ("mp2", "mp2", 1152), ("mp3", "libmp3lame", 192)]
+OPEN_BUG = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="bug 162: whole frames are a valid shorter stream"
 )
 
 
-@for_each_stream
-@pytest.mark.parametrize("extra_bytes", [7, 100])
+@pytest.mark.parametrize(
+    ("suffix", "codec", "packet_bytes", "extra_bytes"),
+    [
+        *((*stream, extra_bytes) for stream in STREAMS + RAW_STREAMS for extra_bytes in (7, 100)),
+        *((*stream, 0) for stream in STREAMS),
+        *(pytest.param(*stream, 0, marks=OPEN_BUG) for stream in RAW_STREAMS),
+    ],
+)
 def test_truncated_stream_is_invalid(tmp_path, suffix, codec, packet_bytes, extra_bytes):
     write_recording(path := tmp_path / f"a.{suffix}", codec, 48000)
     if suffix == "mp3":
@@ -155,19 +160,44 @@ def test_truncated_stream_is_invalid(tmp_path, suffix, codec, packet_bytes, extr
         read_header(Clip("row", path))
 
 
-@for_each_stream
-def test_stream_that_is_cut_between_packets_gives_the_samples_of_a_plain_decoder(tmp_path, suffix, codec, packet_bytes):
-    """It is a valid shorter stream, unless the manifest gives a later end (bug 162)."""
+@pytest.mark.parametrize(("suffix", "codec", "packet_bytes"), RAW_STREAMS)
+def test_stream_that_is_cut_between_frames_is_invalid_with_an_end_or_a_duration(tmp_path, suffix, codec, packet_bytes):
+    def read_clip(duration):
+        (manifest_path := tmp_path / "clips.csv").write_text(f"audio,label,duration\n{path.name},x,{duration}\n")
+        return read_samples(read_manifest(manifest_path, ReadOptions(None, None, "utf-8")).clips[0], 48000)
+
     write_recording(path := tmp_path / f"a.{suffix}", codec, 48000)
     if suffix == "mp3":
         remove_xing_header(path)
+    for duration in (31, 3000, 30_000, "", "unknown"):  # rounded up, in frames, in milliseconds, and missing
+        assert len(read_clip(duration)) >= 30 * 48000
     path.write_bytes(path.read_bytes()[: 500 * packet_bytes])
-    with av.open(path) as container:
-        frames = [frame.to_ndarray()[0] for frame in container.decode(audio=0)]
-    expected = np.concatenate(frames) / (32768 if frames[0].dtype.kind == "i" else 1)
-    np.testing.assert_allclose(read_samples(Clip("row", path), 48000), expected, atol=1e-3)
-    with pytest.raises(InvalidClipError):
-        read_samples(Clip("row", path, end=len(expected) / 48000 + 5), 48000)
+    with pytest.raises(InvalidClipError, match=r"is truncated.*duration is 30 s"):
+        read_clip(30)
+    with pytest.raises(InvalidClipError, match="but the clip ends at 30"):
+        read_samples(Clip("row", path, end=30), 48000)
+
+
+def test_ogg_without_an_end_flag_is_invalid_with_a_longer_duration(tmp_path):
+    write_recording(path := tmp_path / "a.opus", "libopus", 48000)
+    assert len(read_samples(Clip("row", path, stated_seconds=40), 48000))  # The flag shows that it is complete.
+    path.write_bytes((data := path.read_bytes())[: data.index(b"OggS\0", len(data) // 2)])
+    with pytest.raises(InvalidClipError, match="is truncated"):
+        read_samples(Clip("row", path, stated_seconds=30), 48000)
+
+
+def test_ac3_that_is_cut_between_frames_has_the_bytes_of_a_complete_recording(tmp_path):
+    """So no check of the file alone can fix the rest of bug 162."""
+
+    def encode_frames(path, frame_count):
+        with av.open(str(path), "w") as container:
+            stream = container.add_stream("ac3", rate=48000, layout="mono")
+            samples = generate_tones(30, 48000)[None]
+            (frame := av.AudioFrame.from_ndarray(samples, format="flt", layout="mono")).rate = 48000
+            container.mux([*stream.encode(frame), *stream.encode(None)][:frame_count])
+        return path.read_bytes()
+
+    assert encode_frames(tmp_path / "long.ac3", 900)[: 500 * 384] == encode_frames(tmp_path / "short.ac3", 500)
 
 
 def remove_xing_header(path):

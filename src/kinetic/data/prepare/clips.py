@@ -22,6 +22,7 @@ class Clip:
     start: float = 0.0  # in `time_unit` from the start of the file, before `speed` applies
     end: float = math.inf
     time_unit: Literal["seconds", "samples"] = "seconds"
+    stated_seconds: float = 0.0  # the manifest's duration of the whole file, if that does not cut the clip
     split: str | None = None
     channels: tuple[str, ...] = ()  # the indices or lower-case names of the channels to average; empty for all
     has_wav_channel_order: bool = False  # whether a command has reordered the channels of an Ogg file before `channels`

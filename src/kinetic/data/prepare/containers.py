@@ -44,7 +44,7 @@ def find_size_mismatch(file: BinaryIO) -> str | None:
     if header[:4] in _CHUNK_LAYOUTS:
         return _check_chunks(file, start, header[:4], file_bytes)
     if header.startswith(b"OggS"):
-        return _check_last_ogg_page(file, file_bytes)
+        return _check_last_ogg_page(file)
     if header.startswith(b"Creative Voice File\x1a"):
         return _check_voc_blocks(file, int.from_bytes(header[20:22], "little"), file_bytes)
     return _compare_sizes(file_bytes, read_mp3_size(file))
@@ -176,10 +176,18 @@ def _check_voc_blocks(file: BinaryIO, offset: int, file_bytes: int) -> str | Non
     return _compare_sizes(file_bytes, offset - 16) and _compare_sizes(file_bytes, offset)
 
 
-def _check_last_ogg_page(file: BinaryIO, file_bytes: int) -> str | None:
+def _read_last_ogg_page(file: BinaryIO) -> bytes:
+    tail = _read_at(file, max(0, file.seek(0, os.SEEK_END) - _OGG_PAGE_BYTES_MAX), _OGG_PAGE_BYTES_MAX)
+    return tail[max(0, tail.rfind(b"OggS\0")) :]
+
+
+def has_ogg_end_flag(file: BinaryIO) -> bool:
+    return len(page := _read_last_ogg_page(file)) > 26 and bool(page[5] & _OGG_END_OF_STREAM)
+
+
+def _check_last_ogg_page(file: BinaryIO) -> str | None:
     """FFmpeg, whose vendor string is `Lavf...` or `ffmpeg`, ends a segment without the end-of-stream flag."""
-    tail = _read_at(file, max(0, file_bytes - _OGG_PAGE_BYTES_MAX), _OGG_PAGE_BYTES_MAX)
-    page = tail[max(0, tail.rfind(b"OggS\0")) :]
+    page = _read_last_ogg_page(file)
     if len(page) > 26 and (page[5] & _OGG_END_OF_STREAM or _FFMPEG_VENDOR.search(_read_at(file, 0, 4096))):
         body_start = 27 + page[26]
         if len(page) >= body_start + sum(page[27:body_start]):

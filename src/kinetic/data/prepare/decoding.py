@@ -4,6 +4,7 @@ import io
 import itertools
 import math
 import re
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import replace
@@ -22,6 +23,7 @@ from kinetic.data.prepare.clips import Clip, ClipHeader, create_clip_error
 from kinetic.data.prepare.containers import (
     find_size_mismatch,
     has_mp4_fragments,
+    has_ogg_end_flag,
     has_partial_program_packet,
     has_partial_transport_packet,
     iterate_ogg_links,
@@ -53,13 +55,15 @@ _DURATION_TOLERANCES |= {"mov": 0.15, "matroska": 0.15, "ogg": 0.15}
 # The demuxers that store timestamps, and those that count frames, so that damage shifts everything after it.
 _TIMESTAMPED_DEMUXERS = ("flac", "flv", "matroska", "mov", "mpeg", "mpegts", "ogg")
 _COUNTED_DEMUXERS = ("aac", "ac3", "eac3", "mp3")
+# A manifest's duration may be rounded up to a whole second. One above this ratio has another unit, such as frames.
+_STATED_EXCESS_SECONDS_MAX, _STATED_RATIO_MAX = 1.2, 20
 _GAP_SECONDS_MAX = 0.15
 _DELAY_SECONDS_MIN = 0.01
 # libsndfile and sox put the first G.721 sample of a byte in its low bits, and FFmpeg expects it in the high bits.
 _G721_WAV_TAG = "\x40\0\0\0"
 _SWAPPED_NIBBLES = bytes(value >> 4 | (value & 15) << 4 for value in range(256))
 _AC3_SYNC_WORD = b"\x0b\x77"
-_MPEG_SYNC_BITS = 0x7FF
+_MPEG_SYNC_BITS, _ADTS_SYNC_BITS = 0x7FF, 0xFFF
 _MPEG_MISSING_BYTES_MAX = 3  # `shineenc` omits up to this many bytes of the last frame
 _TAG_SIGNATURES = (b"ID3", b"TAG", b"APETAGEX", b"LYRICS")
 _CHANNEL_INDICES = {"a": 0, "b": 1, "l": 0, "r": 1, "left": 0, "right": 1}
@@ -149,12 +153,27 @@ def _get_demuxer(container: InputContainer) -> str:
 
 def _has_partial_packet(file: BinaryIO, container: InputContainer) -> bool:
     """These streams declare no size, so only their last packet can show a truncation."""
-    if _get_demuxer(container) == "mp3":
-        return not read_mp3_size(file) and _has_partial_mpeg_frame(container)
-    if _get_demuxer(container) == "mpeg":
-        return has_partial_program_packet(file)
-    if _get_demuxer(container) not in ("ac3", "eac3"):
-        return _get_demuxer(container) == "mpegts" and has_partial_transport_packet(file)
+    demuxer, codec_name = _get_demuxer(container), container.streams.audio[0].codec_context.codec.canonical_name
+    if demuxer not in ("ac3", "eac3", "mp3", "mpeg", "mpegts") or (demuxer == "mp3" and read_mp3_size(file)):
+        return False
+    if demuxer == "mpeg" and has_partial_program_packet(file):
+        return True
+    if demuxer == "mpegts" and has_partial_transport_packet(file):
+        return True
+    # An audio frame spans several packets of MPEG-TS, and may span two of MPEG-PS.
+    if codec_name in ("mp2", "mp3"):
+        return _has_partial_mpeg_frame(container)
+    if codec_name == "aac":
+        return _has_partial_adts_frame(container)
+    return codec_name in ("ac3", "eac3") and _has_partial_ac3_frame(container)
+
+
+def _has_partial_adts_frame(container: InputContainer) -> bool:
+    (data,) = deque(filter(None, map(bytes, container.demux(audio=0))), 1) or [b""]
+    return int.from_bytes(data[:2]) >> 4 == _ADTS_SYNC_BITS and len(data) < int.from_bytes(data[3:6]) >> 5 & 0x1FFF
+
+
+def _has_partial_ac3_frame(container: InputContainer) -> bool:
     sizes = [packet.size for packet in container.demux(audio=0) if bytes(packet).startswith(_AC3_SYNC_WORD)]
     return len(sizes) > 1 and sizes[-1] < min(sizes[:-1]) - 2  # at 44.1 kHz, frames differ by 2 bytes
 
@@ -472,3 +491,16 @@ def _reject_missing_samples(clip: Clip, container: InputContainer, decoded_secon
         raise create_clip_error(
             clip, f"is truncated: {decoded_seconds:.3f} s of {declared_seconds:.3f} s could be decoded"
         )
+    is_short = decoded_seconds + _STATED_EXCESS_SECONDS_MAX < clip.stated_seconds < _STATED_RATIO_MAX * decoded_seconds
+    if is_short and _has_unmarked_end(clip, container):
+        raise create_clip_error(
+            clip, f"is truncated: it has {decoded_seconds:.3f} s, but its row's duration is {clip.stated_seconds:g} s"
+        )
+
+
+def _has_unmarked_end(clip: Clip, container: InputContainer) -> bool:
+    """Return whether nothing in the stream shows that it is complete."""
+    with _open_bytes(clip) as file:
+        if (demuxer := _get_demuxer(container)) == "mp3":
+            return not read_mp3_size(file)
+        return not has_ogg_end_flag(file) if demuxer == "ogg" else demuxer in (*_COUNTED_DEMUXERS, "mpeg", "mpegts")

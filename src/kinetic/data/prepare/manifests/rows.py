@@ -223,6 +223,10 @@ def _apply_time_range(clip: Clip, row: Row, columns: dict[str, list[_TimeColumn]
         raise InvalidClipError(f"{source}: the start is empty, but the row has an end or a duration; write 0 for zero")
     start = times.get("start", 0.0)
     end = times.get("end", start + times.get("duration", math.inf))
+    if not times and (clip.start, clip.end, clip.speed) == (0, math.inf, 1):
+        for column in (item for item in columns["duration"] if item.unit != "samples"):
+            with suppress(DataError):
+                clip = replace(clip, stated_seconds=column.read_time(row, "the duration") or 0.0)
     if not any(is_in_samples.values()):
         return select_range(clip, start, end)
     if not all(is_in_samples.values()) or (clip.start, clip.end, clip.speed) != (0, math.inf, 1):
