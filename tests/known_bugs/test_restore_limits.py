@@ -15,7 +15,9 @@ from tests.simulation.scenario import create_cluster
 def test_digest_detects_an_edit_of_one_large_fractional_target():
     features, years = np.ones((1000, 4), np.float32), np.random.default_rng(0).integers(1980, 2010, (1000, 1))
     edited = years + 5 * (np.arange(1000) == 777)[:, None]
-    first, second = (digest_batches([partial(Batch, features, item.astype("f") + 0.5)], 0) for item in (years, edited))
+    first, second = (
+        digest_batches([partial(Batch, features, item.astype("f") + 1 / 3)], 0) for item in (years, edited)
+    )
     check_promise(not first.is_close(second), "a target that is changed by 5 gives an equal digest")
 
 

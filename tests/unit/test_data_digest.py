@@ -289,3 +289,15 @@ def test_digest_detects_an_edit_of_one_large_whole_target(row_count):
     assert digest.is_close(digest_targets(years * (1 + 1e-6)))  # as another processor might compute them
     earlier = msgspec.json.decode(msgspec.json.encode([digest.checksum, digest.projections]), type=BlockDigest)
     assert earlier.is_close(digest)  # a record of release 0.4.0
+
+
+@pytest.mark.parametrize("name", ["features", "labels"])
+def test_digest_detects_an_edit_of_one_large_decimal(name):
+    def digest_values(values):
+        arrays = {"features": np.ones((1000, 1), "f"), "labels": np.ones((1000, 1), "f"), name: values.astype("f")}
+        return digest_batches([lambda: Batch(**arrays)], 0)
+
+    years = np.random.default_rng(0).integers(198_000, 201_000, (1000, 1)) / 100
+    digest = digest_values(years)
+    assert not digest.is_close(digest_values(years + 0.01 * (np.arange(1000) == 777)[:, None]))
+    assert all(digest.is_close(digest_values(years * (1 + error))) for error in (1e-7, 1e-6, 5e-6, 1e-5))

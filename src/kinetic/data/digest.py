@@ -27,9 +27,11 @@ _BLOCK_COUNT_MAX = 128
 _CHUNK_BYTES_MAX = 1 << 24
 _PROJECTION_COUNT = 3
 _TOLERANCE = 1e-4  # relative to a block's norm: feature extraction rounds differently on different processors
-# Labels of at most this many values an example are annotations, unlike a waveform or a spectrogram.
+# Arrays of at most this many values an example are annotations, unlike a waveform or a spectrogram.
 _TARGET_COUNT_MAX = 64
 _WHOLE_NUMBER_MAX = 1 << 22  # above it, a rounding error can give another whole float32
+# A computed float32 has so few digits with a probability under 0.12, so several such fractions are from a table.
+_DECIMAL_DIGIT_COUNT, _FRACTION_COUNT_MIN = 6, 8
 
 T = TypeVar("T")
 
@@ -37,10 +39,12 @@ T = TypeVar("T")
 class BlockDigest(Struct, frozen=True, array_like=True):
     checksum: int  # of everything but the floats that a factory computes
     projections: dict[str, tuple[float, list[float]]] = {}  # by array: the norm, and sums with random weights
-    target_checksum: int | None = None  # of float targets that are all whole numbers, which rounding does not change
+    target_checksum: int | None = None  # see `_DecimalChecksum`
+    feature_checksum: int | None = None  # likewise
 
     def is_close(self, other: "BlockDigest") -> bool:
-        if len({self.target_checksum, other.target_checksum} - {None}) > 1:
+        pairs = (self.target_checksum, other.target_checksum), (self.feature_checksum, other.feature_checksum)
+        if any(len(set(pair) - {None}) > 1 for pair in pairs):
             return False
         return self.checksum == other.checksum and all(
             np.allclose(sums, other.projections[name][1], rtol=0, atol=_TOLERANCE * norm)
@@ -162,13 +166,14 @@ def _digest_block(
 
 def digest_batches(readers: Iterable[Callable[[], Batch]], seed: int) -> BlockDigest | None:
     checksum, totals, generator = 0, dict[str, np.ndarray](), np.random.PCG64(seed)
-    target_checksum: int | None = 0
+    targets, features = _DecimalChecksum(), _DecimalChecksum()
     for read_batch in readers:
         try:
             batch = read_batch()
         except (DataError, NonFiniteError):  # the worker that trains on it reports it
             return None
-        target_checksum = _add_whole_targets(batch.labels, target_checksum)
+        targets.add_array(batch.labels)
+        features.add_array(batch.features)
         arrays = {name: getattr(batch, name) for name in ("features", "labels", "lengths", "label_lengths")}
         for name, array in [*arrays.items(), *sorted(batch.extras.items())]:
             if array is None:
@@ -183,14 +188,39 @@ def digest_batches(readers: Iterable[Callable[[], Batch]], seed: int) -> BlockDi
     rounded = {
         name: [float(f"{value:.7g}") for value in (total[0] ** 0.5, *total[1:])] for name, total in totals.items()
     }
-    return BlockDigest(checksum, {name: (norm, sums) for name, (norm, *sums) in rounded.items()}, target_checksum)
+    projections = {name: (norm, sums) for name, (norm, *sums) in rounded.items()}
+    return BlockDigest(checksum, projections, targets.get_checksum(), features.get_checksum())
 
 
-def _add_whole_targets(labels: np.ndarray, checksum: int | None) -> int | None:
-    if checksum is None or labels.dtype.kind != "f" or labels.size > _TARGET_COUNT_MAX * len(labels):
-        return None
-    is_whole = ((labels == np.rint(labels)) & (np.abs(labels) <= _WHOLE_NUMBER_MAX)).all()
-    return zlib.crc32(labels.astype("<i8").tobytes(), checksum) if is_whole else None
+class _DecimalChecksum:
+    """The exact checksum of floats that are all whole numbers or short decimals.
+
+    A rounding error gives other floats, which have no such checksum. So two checksums differ only after an edit.
+    """
+
+    def __init__(self) -> None:
+        self._checksum: int | None = 0
+        self._fraction_count = 0
+
+    def add_array(self, array: np.ndarray) -> None:
+        if self._checksum is None or array.dtype.kind != "f" or array.size > _TARGET_COUNT_MAX * len(array):
+            self._checksum = None
+            return
+        fractions = array[array != np.rint(array)]
+        if not (np.abs(array) <= _WHOLE_NUMBER_MAX).all() or not _are_short_decimals(fractions):
+            self._checksum = None
+            return
+        self._checksum = zlib.crc32(array.astype("<f4" if fractions.size else "<i8").tobytes(), self._checksum)
+        self._fraction_count += len(np.unique(fractions))
+
+    def get_checksum(self) -> int | None:
+        return None if 0 < self._fraction_count < _FRACTION_COUNT_MIN else self._checksum
+
+
+def _are_short_decimals(fractions: np.ndarray) -> bool:
+    values = fractions.astype(np.float64)
+    scales = 10.0 ** (_DECIMAL_DIGIT_COUNT - 1 - np.floor(np.log10(np.abs(values))))
+    return np.array_equal((np.rint(values * scales) / scales).astype(np.float32), values.astype(np.float32))
 
 
 def _project_values(values: np.ndarray, generator: np.random.BitGenerator) -> np.ndarray:
