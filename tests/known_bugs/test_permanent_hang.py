@@ -10,7 +10,7 @@ from kinetic.worker.watchdog import PASS_QUEUE, Activity, Watchdog
 PLAN = SimpleNamespace(failure_timeout_seconds=1.5)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 34: a pass that always hangs fails the job only after 5.7 hours")
+@pytest.mark.xfail(strict=True, reason="bug 34: a pass in an endless loop fails the job only after 5.7 hours")
 def test_pass_that_always_hangs_fails_the_job_within_an_hour():
     elapsed_seconds = 0.0
     for crash_count in range(_CRASH_COUNT_MAX):

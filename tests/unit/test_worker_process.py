@@ -7,6 +7,7 @@ import pytest
 from kinetic.config import load_config
 from kinetic.job.record import Job
 from kinetic.worker.gpus import assign_gpu
+from kinetic.worker.supervisor import _CRASH_COUNT_MAX
 from kinetic.worker.watchdog import PASS_QUEUE, SETUP_QUEUE, STEP_QUEUE, Activity, Watchdog
 
 PLAN = SimpleNamespace(failure_timeout_seconds=1.5)
@@ -25,6 +26,18 @@ def test_timeout_grows_with_restarts_until_a_long_job_finishes(queue):
     activity = Activity()
     results = [survives_job(Watchdog(PLAN, activity, count), activity, 900, queue) for count in range(3)]
     assert results == [False, False, True]
+
+
+@pytest.mark.parametrize(("load", "expected_seconds"), [(0.02, 3180), (0.3, 20_460)])
+def test_timeout_stops_growing_only_for_a_blocked_pass(load, expected_seconds):
+    elapsed_seconds = 0
+    for crash_count in range(_CRASH_COUNT_MAX):
+        watchdog, cpu_seconds = Watchdog(PLAN, activity := Activity(), crash_count), 500.0  # those of the build
+        activity.toggle_job(PASS_QUEUE)
+        while not watchdog.describe_hang():
+            watchdog.add_time(1, (cpu_seconds := cpu_seconds + load) if watchdog.needs_cpu_time else None)
+            elapsed_seconds += 1
+    assert elapsed_seconds == pytest.approx(expected_seconds, abs=10)
 
 
 def test_timeout_follows_the_longest_job_and_ignores_idle_time():

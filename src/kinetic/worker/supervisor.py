@@ -170,10 +170,18 @@ def _fork_worker(assignment: Assignment, child: _Child) -> int:
         os._exit(exit_code)
 
 
+def _read_cpu_seconds(pid: int) -> float | None:
+    """Include the descendants, since a pass may wait for a compiler or a decoder."""
+    with suppress(psutil.Error):
+        worker = psutil.Process(pid)
+        return sum(sum(process.cpu_times()[:4]) for process in (worker, *worker.children(recursive=True)))
+    return None
+
+
 def _kill_hung_workers(workers: dict[int, _Child], elapsed_seconds: float) -> None:
     for pid, child in workers.items():
         if psutil.Process(pid).status() not in (psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP):
-            child.watchdog.add_time(elapsed_seconds)
+            child.watchdog.add_time(elapsed_seconds, _read_cpu_seconds(pid) if child.watchdog.needs_cpu_time else None)
         if reason := child.watchdog.describe_hang():
             action = "killing" if child.activity.is_exiting else "restarting"
             print_without_blocking(f"Warning: {action} the worker of {child.spec.data_directory}: {reason}")

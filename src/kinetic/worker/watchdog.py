@@ -13,6 +13,8 @@ _FAILURE_TIMEOUT_COUNT = 40  # a job may always take this many failure timeouts,
 _LONGEST_JOB_FACTOR = 20  # or this many times as long as the worker's longest
 _SETUP_FACTOR = 10  # building a model may download its weights and index the data
 _BACKOFF_FACTOR = 4  # for each restart without progress, so that a job that is merely long finishes in the end
+# A pass or step is blocked if its worker uses less than this part of a core. Its timeout stops growing at this factor.
+_BLOCKED_LOAD_MAX, _BLOCKED_FACTOR_MAX = 0.1, 16
 
 
 class Activity:
@@ -78,6 +80,7 @@ class Activity:
 class _JobTimer:
     job: int | None = None
     seconds: float = 0.0
+    cpu_seconds: float = 0.0
 
 
 class Watchdog:
@@ -87,6 +90,11 @@ class Watchdog:
         self._timeout_seconds = _FAILURE_TIMEOUT_COUNT * plan.failure_timeout_seconds
         self._timers = {queue: _JobTimer() for queue in (PASS_QUEUE, STEP_QUEUE, SETUP_QUEUE, _LOAD_QUEUE)}
         self._exit_progress, self._exit_seconds = (0, 0.0), 0.0
+        self._cpu_seconds = 0.0
+
+    @property
+    def needs_cpu_time(self) -> bool:
+        return self._backoff_factor > _BLOCKED_FACTOR_MAX
 
     def add_exit_time(self, seconds: float) -> float:
         """Return the time since the last `Activity.extend_exit` or the end of a long step."""
@@ -101,18 +109,25 @@ class Watchdog:
             is_setup = queue in (SETUP_QUEUE, _LOAD_QUEUE)
             name, factor = ("building the model", _SETUP_FACTOR) if is_setup else ("a pass or step", 1)
             if not (queue == STEP_QUEUE and self._activity.is_exiting):  # An exit must not wait for hours.
-                factor *= self._backoff_factor
+                is_blocked = not is_setup and timer.cpu_seconds < _BLOCKED_LOAD_MAX * timer.seconds
+                factor *= min(self._backoff_factor, _BLOCKED_FACTOR_MAX) if is_blocked else self._backoff_factor
             if timer.seconds > (timeout_seconds := factor * self._timeout_seconds):
                 return f"{name} has not returned for {timeout_seconds:g} s"
         return None
 
-    def add_time(self, seconds: float) -> None:
-        """Count `seconds` in which the worker was not stopped by a signal."""
+    def add_time(self, seconds: float, total_cpu_seconds: float | None = None) -> None:
+        """Count `seconds` in which the worker was not stopped by a signal.
+
+        `total_cpu_seconds` is the processor time of the worker and its descendants so far. Without it, it is busy.
+        """
+        cpu_seconds = seconds if total_cpu_seconds is None else max(0.0, total_cpu_seconds - self._cpu_seconds)
+        self._cpu_seconds = total_cpu_seconds or self._cpu_seconds
         for queue, timer in self._timers.items():
             job = self._activity.get_running_job(queue)
             if job != timer.job:
                 if queue in (PASS_QUEUE, STEP_QUEUE):
                     self._timeout_seconds = max(self._timeout_seconds, _LONGEST_JOB_FACTOR * timer.seconds)
-                timer.job, timer.seconds = job, 0.0
+                timer.job, timer.seconds, timer.cpu_seconds = job, 0.0, 0.0
             elif job and not (queue == STEP_QUEUE and self._activity.get_running_job(_LOAD_QUEUE)):
                 timer.seconds += seconds
+                timer.cpu_seconds += cpu_seconds
