@@ -66,11 +66,20 @@ def test_a_new_term_frees_the_optimizer_of_the_previous_one():
     assert len(optimizers) <= 1
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="bug 448: full collections are at least a second apart")
 def test_cycles_that_outlive_a_pass_are_freed_as_soon_as_memory_grows(monkeypatch):
     collector, cycles = garbage.GarbageCollector(), WeakSet()
-    for index in range(20):
-        monkeypatch.setattr(garbage, "_read_resident_bytes", lambda index=index: index << 30)
+    monkeypatch.setattr(garbage, "_read_resident_bytes", lambda: len(cycles) << 30)
+    for _ in range(20):
         cycles.add(_newest := Cycle())
         collector.collect_cycles()
-    assert len(cycles) <= 3
+        assert len(cycles) <= 3
+
+
+def test_growth_without_cycles_causes_few_full_collections(monkeypatch):
+    collector, generations = garbage.GarbageCollector(), []
+    monkeypatch.setattr(garbage, "_INTERVAL_SECONDS_MIN", 3600)
+    monkeypatch.setattr(gc, "collect", lambda generation=2: generations.append(generation) or 5)
+    for index in range(20):
+        monkeypatch.setattr(garbage, "_read_resident_bytes", lambda index=index: index << 30)
+        collector.collect_cycles()
+    assert generations.count(2) == 3

@@ -9,32 +9,50 @@ import time
 
 import psutil
 
+from kinetic.resources import release_free_memory
+
 _GROWTH_BYTES_MIN = 64 << 20
 _INTERVAL_SECONDS_MIN = 1.0
 _INTERVAL_RATIO = 30  # of the time between full collections to their processor time
+_FUTILE_COUNT_MAX = 3  # of consecutive collections that free little memory, after which growth waits for the interval
 
 
 class GarbageCollector:
     def __init__(self) -> None:
         self._next_check_at, self._resident_bytes = 0.0, math.inf
-        self._pass_count, self._is_leaking = 0, False
+        self._pass_count, self._is_leaking, self._futile_count = 0, False, 0
 
     def collect_cycles(self) -> None:
         """Call this before each pass. Full collections take long, so they run only after memory has grown.
 
-        The allocator reuses what they free, so they then continue while they find an object for every other pass.
+        They follow each growth at once while they free memory, and continue at intervals while they find an object for
+        every other pass, which may hold the memory of a GPU.
         """
         gc.collect(1)
         self._pass_count += 1
-        if time.monotonic() < self._next_check_at:
+        is_due = time.monotonic() >= self._next_check_at
+        if not is_due and self._futile_count >= _FUTILE_COUNT_MAX:
             return
         start_seconds, resident_bytes = time.thread_time(), _read_resident_bytes()
         self._resident_bytes = min(self._resident_bytes, resident_bytes)
-        if self._is_leaking or resident_bytes > self._resident_bytes + _GROWTH_BYTES_MIN:
-            self._is_leaking, self._pass_count = 2 * gc.collect() >= self._pass_count, 0
-            self._resident_bytes = _read_resident_bytes()
+        if resident_bytes > self._resident_bytes + _GROWTH_BYTES_MIN:
+            release_free_memory()  # so that the resident size shows what the collection frees
+            resident_bytes = _read_resident_bytes()
+            self._collect_all(releases_memory=True)
+            is_futile = resident_bytes - self._resident_bytes < _GROWTH_BYTES_MIN / 4
+            self._futile_count = self._futile_count + 1 if is_futile else 0
+        elif not is_due:
+            return
+        elif self._is_leaking:
+            self._collect_all(releases_memory=False)
         interval_seconds = max(_INTERVAL_SECONDS_MIN, _INTERVAL_RATIO * (time.thread_time() - start_seconds))
         self._next_check_at = time.monotonic() + interval_seconds
+
+    def _collect_all(self, *, releases_memory: bool) -> None:
+        self._is_leaking, self._pass_count = 2 * gc.collect() >= self._pass_count, 0
+        if releases_memory:
+            release_free_memory()
+        self._resident_bytes = _read_resident_bytes()
 
 
 def _read_resident_bytes() -> int:
