@@ -7,6 +7,7 @@ import torch
 from torch import Tensor
 from torch.optim.lr_scheduler import LRScheduler
 
+from kinetic.backends.pytorch.optimizers.schedule_snapshots import SNAPSHOT_STEPS, ScheduleRecorder, ScheduleSnapshot
 from kinetic.backends.pytorch.torch_internals import STEP_FLAG_NAME, get_step_post_hooks
 from kinetic.errors import ConfigError
 from kinetic.learning.schedule import StepRate
@@ -24,11 +25,19 @@ class ScheduledOptimizer:
     def __init__(self, optimizer: torch.optim.Optimizer, schedulers: Sequence[LRScheduler]) -> None:
         self.optimizer, self.schedulers, self._scheduler_step = optimizer, schedulers, 0
         self.rate_source: RateSource = "scheduler" if schedulers else "training"
+        self._recorder = ScheduleRecorder(optimizer, schedulers)
+        self.snapshot: ScheduleSnapshot | None = None
 
     def advance_schedulers(self, step: int) -> None:
         # A scheduler warns if it steps before its optimizer, as it does on a resume and while the stage is held.
         vars(self.optimizer)[STEP_FLAG_NAME] = True
+        is_ahead = self.snapshot and self._scheduler_step < self.snapshot.step < step
+        if self.snapshot and is_ahead and self._recorder.load_snapshot(self.snapshot):
+            self._scheduler_step = self.snapshot.step
         while self.schedulers and self._scheduler_step < step:
+            # A step follows each snapshot, and sets what else a scheduler sets, such as the momentum.
+            if self._scheduler_step and self._scheduler_step % SNAPSHOT_STEPS == 0:
+                self.snapshot = self._recorder.create_snapshot(self._scheduler_step)
             self._scheduler_step += 1
             for scheduler in self.schedulers:
                 scheduler.step()
@@ -67,6 +76,7 @@ class RateOwningOptimizer:
     """
 
     rate_source: RateSource = "user"
+    snapshot: ScheduleSnapshot | None = None
 
     def __init__(self, optimizer: torch.optim.Optimizer) -> None:
         self.optimizer, self._factor = optimizer, 1.0

@@ -17,6 +17,7 @@ from kinetic.backends.pytorch.optimizers.factory import (
     has_user_code,
 )
 from kinetic.backends.pytorch.optimizers.registered_state import SharedObjects, dump_objects, load_objects
+from kinetic.backends.pytorch.optimizers.schedule_snapshots import dump_snapshots, load_snapshots
 from kinetic.backends.pytorch.optimizers.schedulers import compute_schedule_checksum
 from kinetic.backends.pytorch.optimizers.state import OptimizerState, count_saved_optimizers
 from kinetic.backends.pytorch.passes.seeding import CPU, derive_seed, seed_generators
@@ -40,8 +41,8 @@ _COUPLED_CLASSES = (
 class TorchUpdater:
     """An `Updater` with one or more optimizers. `model_parameters` are the module's own.
 
-    A scheduler's whole saved state is the job's progress, so a resumed or restored job replays it with the job's
-    current hyperparameters, length and step size.
+    A scheduler is replayed up to the job's progress, so a resumed or restored job follows its current hyperparameters,
+    length and step size. The replay of an unchanged one starts from its newest snapshot.
     """
 
     def __init__(
@@ -150,6 +151,7 @@ class TorchUpdater:
 
     def dump_state(self) -> Tensors:
         tensors = {name: values for state in self._states for name, values in state.dump_state().items()}
+        tensors |= dump_snapshots([owner.snapshot for owner in self._owners])
         with self._shared.acquire_objects():
             return tensors | dump_objects(self.stateful, self.parameters)
 
@@ -160,6 +162,8 @@ class TorchUpdater:
             raise DataError(f"the saved state is for {saved_count} optimizers, but the stage has {len(self._states)}")
         for optimizer_state in self._states:
             optimizer_state.load_state(state)
+        for owner, snapshot in zip(self._owners, load_snapshots(state), strict=False):
+            owner.snapshot = snapshot
         with self._shared.acquire_objects():
             load_objects(self.stateful, state, self.parameters)
 
