@@ -47,12 +47,13 @@ def test_unsaved_counter_with_a_late_threshold_survives_a_restart():
         check_promise(np.allclose(actual, model[0].weight.detach(), atol=1e-4), "the weights differ from PyTorch's")
 
 
-@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 345: a restarted worker adopts an edited hook")
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 345: a restarted worker adopts a hook's edited array")
 def test_restarted_worker_keeps_or_refuses_an_edited_hook():
     def build_pipeline():
         def create_optimizer(parameters, learning_rate, limit=settings["limit"]):
+            limit = np.array(limit)  # A plain number is compared.
             optimizer = models.create_sgd(parameters, learning_rate)
-            optimizer.register_step_pre_hook(lambda *_: nn.utils.clip_grad_value_(parameters.values(), limit))
+            optimizer.register_step_pre_hook(lambda *_: nn.utils.clip_grad_value_(parameters.values(), limit.item()))
             return optimizer
 
         return Pipeline([nn.Linear(FEATURE_COUNT, CLASS_COUNT)], create_optimizer=create_optimizer)

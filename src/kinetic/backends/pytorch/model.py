@@ -17,6 +17,7 @@ from kinetic.backends.pytorch.huggingface.losses import is_summed_loss
 from kinetic.backends.pytorch.losses.batch_functions import takes_batch
 from kinetic.backends.pytorch.losses.sums import Loss
 from kinetic.backends.pytorch.optimizers.factory import read_optimizer_options
+from kinetic.backends.pytorch.optimizers.hook_checks import has_edited_hooks
 from kinetic.backends.pytorch.optimizers.stage_optimizer import PytorchOptimizer
 from kinetic.backends.pytorch.passes.memory import convert_memory_errors
 from kinetic.backends.pytorch.passes.seeding import CPU
@@ -129,6 +130,7 @@ class PytorchModel:
         definition, chain = self._definitions.get(stage), self._builder.chain
         if definition is None:  # an optimizer only copies the module's values
             definition = self._create_definition(self._unused, stage) if self._unused else self._rebuild_stage(stage)
+        create_updater = self._builder.get_updater_factory(self._optimizer_options, definition.trainable)
         if chain.optimizer_settings and (expected := chain.optimizer_settings[stage]) is not None:
             actual, schedule = self._builder.describe_optimizers(self._optimizer_options, definition.trainable)
             if actual != expected:
@@ -136,9 +138,12 @@ class PytorchModel:
             recorded = chain.schedules[stage] if chain.schedules else None
             if recorded and schedule and recorded[0] == schedule[0] and recorded != schedule:
                 raise ModelChangedError(describe_changed_stage(stage, "has another learning-rate schedule"))
+            hooks = chain.hooks[stage] if chain.hooks and recorded == schedule else None
+            if hooks and create_updater and has_edited_hooks(create_updater, definition.layout.size, hooks):
+                raise ModelChangedError(describe_changed_stage(stage, "has a step hook with other effects"))
         return PytorchOptimizer(
             *(definition, self._training, self._predictor, state),
-            self._builder.get_updater_factory(self._optimizer_options, definition.trainable),
+            create_updater,
             stage_count=self.stage_count,
             has_random_weights=self.profile.has_random_weights,
             has_trained_weights=self.profile.has_trained_weights,

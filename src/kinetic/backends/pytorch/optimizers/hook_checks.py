@@ -1,8 +1,9 @@
-"""Trial steps that show what a step hook would do with later values of its counters."""
+"""Trial steps that show what a step hook would do with later values of its counters, or after an edit of its values."""
 
 import inspect
 import itertools
 import math
+import zlib
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 
@@ -10,6 +11,7 @@ import numpy as np
 
 from kinetic.backends.pytorch.optimizers.updater import TorchUpdater
 from kinetic.backends.pytorch.torch_internals import list_step_hooks
+from kinetic.backends.pytorch.validation.fingerprint import compute_fingerprint, measure_distance
 from kinetic.backends.pytorch.validation.layer_counters import (
     Counts,
     add_count,
@@ -17,12 +19,17 @@ from kinetic.backends.pytorch.validation.layer_counters import (
     list_increments,
     read_counts,
 )
+from kinetic.backends.pytorch.validation.probe import draw_values
+from kinetic.backends.pytorch.validation.profile import HookRecord
 from kinetic.backends.pytorch.validation.variables import Variable, find_variables, list_code_constants
 from kinetic.learning.layout import Array
 from kinetic.learning.schedule import StepRate
 
 UpdaterFactory = Callable[[Array, Array], TorchUpdater]
 _FIRST_STEP, _THRESHOLD_COUNT_MAX = 2, 8
+_STEP_TOLERANCE = 0.1  # of the norm; an optimizer may compute in bfloat16, as Muon does
+_CHECKSUM_COUNT_MAX = 64  # bounds the job record
+_GRADIENT_SCALES = (1e-4, 1.0, 1e-2)  # With Adam, a limit shows only if it changes the ratio of two gradients.
 
 
 def find_hook_variables(updater: TorchUpdater) -> dict[str, Variable]:
@@ -101,3 +108,46 @@ def _select_counts(
         for threshold in sorted(thresholds)[-_THRESHOLD_COUNT_MAX:]
         for offset in (1, 0)
     ] + [ends]
+
+
+def list_hook_checksums(updater: TorchUpdater) -> list[int]:
+    """Return one for each number, flag and string that the hooks refer to."""
+    values = {key: item.get_value() for key, item in find_hook_variables(updater).items()}
+    texts = [f"{key}={value!r}" for key, value in values.items() if type(value) in (int, float, bool, str)]
+    return [zlib.crc32(text.encode(errors="replace")) for text in texts]
+
+
+def _measure_steps(create_updater: UpdaterFactory, size: int) -> list[list[float]]:
+    """Return fingerprints of the changes that a few steps make to drawn weights."""
+    weights, gradient, fingerprints = draw_values("weights", [size], -1, 1).numpy(), np.zeros(size, np.float32), []
+    updater = create_updater(weights, gradient)
+    for step, scale in enumerate(_GRADIENT_SCALES):
+        previous = weights.copy()
+        updater.advance_schedulers(step / updater.job_steps)
+        _run_step(updater, gradient, step, scale)
+        fingerprints.append(list(map(float, compute_fingerprint(np.subtract(weights, previous, previous)))))
+    return fingerprints
+
+
+def record_hooks(create_updater: UpdaterFactory, size: int) -> HookRecord | None:
+    """The record omits the values that a step or another call of the factory changes, such as counters and clocks."""
+
+    def list_checksums() -> list[int]:
+        return list_hook_checksums(create_updater(np.zeros(size, np.float32), np.zeros(size, np.float32)))
+
+    with suppress(Exception):  # Drawn weights may be invalid.
+        if checksums := list_checksums():
+            fingerprints, later = _measure_steps(create_updater, size), set(list_checksums())
+            return HookRecord([item for item in checksums if item in later][:_CHECKSUM_COUNT_MAX], fingerprints)
+    return None
+
+
+def has_edited_hooks(create_updater: UpdaterFactory, size: int, record: HookRecord) -> bool:
+    """Another value causes trial steps, because it may be only a process id or the name of a log file."""
+    checksums = list_hook_checksums(create_updater(np.zeros(size, np.float32), np.zeros(size, np.float32)))
+    if set(record.checksums) <= set(checksums):
+        return False
+    with suppress(Exception):
+        fingerprints = np.array(_measure_steps(create_updater, size))
+        return measure_distance(np.array(record.fingerprints), fingerprints) > _STEP_TOLERANCE
+    return False

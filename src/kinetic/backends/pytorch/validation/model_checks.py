@@ -34,6 +34,7 @@ from kinetic.backends.pytorch.losses.sums import Loss, collect_loss_modules
 from kinetic.backends.pytorch.losses.target_layouts import resolve_target_layout
 from kinetic.backends.pytorch.optimizers.checks import check_updater
 from kinetic.backends.pytorch.optimizers.factory import has_attached_code, read_optimizer_options
+from kinetic.backends.pytorch.optimizers.hook_checks import record_hooks
 from kinetic.backends.pytorch.passes.boundary import move_outputs
 from kinetic.backends.pytorch.passes.named_inputs import expand_names, reject_dropped_inputs
 from kinetic.backends.pytorch.passes.seeding import CPU, seed_generators
@@ -48,6 +49,7 @@ from kinetic.backends.pytorch.validation.dry_run import (
 )
 from kinetic.backends.pytorch.validation.gradient_norms import measure_gradient_norms
 from kinetic.backends.pytorch.validation.probe import use_evaluation_mode
+from kinetic.backends.pytorch.validation.profile import HookRecord
 from kinetic.backends.pytorch.validation.provenance import has_random_weights, has_trained_weights, sample_matrices
 from kinetic.backends.pytorch.validation.state_checks import StateChecker, list_recomputed_stages
 from kinetic.backends.signature import encode_signatures
@@ -196,7 +198,7 @@ class ModelValidator:
                 builder.update_chain(factory_probes=encode_probes(records))
             pairs = list(zip(self._optimizer_settings, self._describe_optimizers(pipeline), strict=True))
             settings, schedules = ([old[i] if old[i] == new[i] else None for old, new in pairs] for i in (0, 1))
-            builder.update_chain(optimizer_settings=settings, schedules=schedules)
+            builder.update_chain(optimizer_settings=settings, schedules=schedules, hooks=self._record_hooks(pipeline))
         torch.cuda.empty_cache()  # the workers need the memory of the dry run
         return pipeline
 
@@ -206,6 +208,13 @@ class ModelValidator:
             zip(pipeline.stages, self._builder.name_tensors(pipeline), strict=True),
         )
         return [self._builder.describe_optimizers(options, select_trainable(*pair)) for pair in pairs]
+
+    def _record_hooks(self, pipeline: Pipeline) -> list[HookRecord | None]:
+        options, records = read_optimizer_options(pipeline), []
+        for pair in zip(pipeline.stages, self._builder.name_tensors(pipeline), strict=True):
+            create_updater = self._builder.get_updater_factory(options, trainable := select_trainable(*pair))
+            records.append(record_hooks(create_updater, create_layout(trainable).size) if create_updater else None)
+        return records
 
     def _measure_split(self, pipeline: Pipeline, model: nn.Sequential, batches: list[Batch]) -> Pipeline:
         """Return `pipeline` with the split that the layers' times call for, and record that in the profile."""

@@ -42,6 +42,13 @@ class ReferenceRows(Struct, frozen=True):
     label_count: float
 
 
+class HookRecord(Struct, frozen=True):
+    """What a stage's step hooks refer to and do; see `record_hooks`."""
+
+    checksums: list[int]
+    fingerprints: list[list[float]]
+
+
 class ChainProfile(Struct, frozen=True, kw_only=True):
     input_names: list[list[str]]  # the named inputs of each stage, and then those of the loss
     has_clips: bool
@@ -77,6 +84,7 @@ class ChainProfile(Struct, frozen=True, kw_only=True):
     has_cached_modules: bool = False  # whether two calls of the factory return the same tensors
     optimizer_settings: list[str | None] = []  # of each stage; see `PipelineBuilder.describe_optimizers`
     schedules: list[tuple[int, int] | None] = []  # likewise; see `TorchUpdater.describe_schedule`
+    hooks: list[HookRecord | None] = []  # of each stage
     probes: bytes = b""  # the encoded `ProbeRecord` of each stage
     factory_probes: bytes = b""  # those with drawn buffers and frozen parameters, for a build that lacks the job's
     model_files: dict[str, str] = {}  # the texts that a checkpoint has beside its tensors, by name
