@@ -33,11 +33,8 @@ _GRADIENT_SCALES = (1e-4, 1.0, 1e-2)  # With Adam, a limit shows only if it chan
 
 
 def find_hook_variables(updater: TorchUpdater) -> dict[str, Variable]:
-    roots: dict[str, object] = {}
-    for index, optimizer in enumerate(updater.optimizers):
-        hooks = [*list_step_hooks(optimizer), vars(optimizer).get("step")]
-        roots |= {f"optimizer {index} hook {position}": [hook] for position, hook in enumerate(hooks)}
-    return find_variables(roots)
+    hooks = [hook for item in updater.optimizers for hook in (*list_step_hooks(item), vars(item).get("step"))]
+    return find_variables({"hooks": hooks})
 
 
 def read_hook_counts(variables: Mapping[str, Variable]) -> Counts:
