@@ -320,8 +320,6 @@ class PytorchStage:
 
     def _run_module(self, ids: range, payload: bytes, saved: list[Tensor] | None) -> ForwardPass:
         """Run the forward pass. If `saved` is given, append each tensor that its graph holds."""
-        if saved:  # those of a trial pass with other buffers
-            saved.clear()
         garbage_collector.collect_cycles()
         inputs: list[Tensor] = []
         if self._index:
