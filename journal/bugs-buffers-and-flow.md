@@ -325,7 +325,7 @@ its window while the next stage's heartbeat in the store is stalled, if it has a
 - **Cause and fix.** The outage counted as the gap between batches. The second longest gap is used now.
 - **Cost.** Up to two more pending sums. Two long gaps in one step can still delay it by up to 24 s.
 
-## 448: cycles that outlive a pass hold seconds of activations (open)
+## 448: cycles that outlive a pass hold seconds of activations ([fixed later](bugs/448-cycles-outlive-a-pass.md))
 
 - **Found by** an independent, model-run check of the fix of bug 416.
 - **Symptom.** A worker peaked at 699 to 888 MiB instead of 336. Before that fix it took 1,877.
