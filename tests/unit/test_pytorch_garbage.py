@@ -69,6 +69,7 @@ def test_a_new_term_frees_the_optimizer_of_the_previous_one():
 def test_cycles_that_outlive_a_pass_are_freed_as_soon_as_memory_grows(monkeypatch):
     collector, cycles = garbage.GarbageCollector(), WeakSet()
     monkeypatch.setattr(garbage, "_read_resident_bytes", lambda: len(cycles) << 30)
+    monkeypatch.setattr(garbage, "_READ_INTERVAL_SECONDS", 0)
     for _ in range(20):
         cycles.add(_newest := Cycle())
         collector.collect_cycles()
@@ -78,6 +79,7 @@ def test_cycles_that_outlive_a_pass_are_freed_as_soon_as_memory_grows(monkeypatc
 def test_growth_without_cycles_causes_few_full_collections(monkeypatch):
     collector, generations = garbage.GarbageCollector(), []
     monkeypatch.setattr(garbage, "_INTERVAL_SECONDS_MIN", 3600)
+    monkeypatch.setattr(garbage, "_READ_INTERVAL_SECONDS", 0)
     monkeypatch.setattr(gc, "collect", lambda generation=2: generations.append(generation) or 5)
     for index in range(20):
         monkeypatch.setattr(garbage, "_read_resident_bytes", lambda index=index: index << 30)

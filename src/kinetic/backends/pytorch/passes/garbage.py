@@ -12,6 +12,7 @@ import psutil
 from kinetic.resources import release_free_memory
 
 _GROWTH_BYTES_MIN = 64 << 20
+_READ_INTERVAL_SECONDS = 0.02  # of the resident size
 _INTERVAL_SECONDS_MIN = 1.0
 _INTERVAL_RATIO = 30  # of the time between full collections to their processor time
 _FUTILE_COUNT_MAX = 3  # of consecutive collections that free little memory, after which growth waits for the interval
@@ -19,7 +20,7 @@ _FUTILE_COUNT_MAX = 3  # of consecutive collections that free little memory, aft
 
 class GarbageCollector:
     def __init__(self) -> None:
-        self._next_check_at, self._resident_bytes = 0.0, math.inf
+        self._next_check_at, self._next_read_at, self._resident_bytes = 0.0, 0.0, math.inf
         self._pass_count, self._is_leaking, self._futile_count = 0, False, 0
 
     def collect_cycles(self) -> None:
@@ -30,9 +31,10 @@ class GarbageCollector:
         """
         gc.collect(1)
         self._pass_count += 1
-        is_due = time.monotonic() >= self._next_check_at
-        if not is_due and self._futile_count >= _FUTILE_COUNT_MAX:
+        is_due = (now := time.monotonic()) >= self._next_check_at
+        if not is_due and (self._futile_count >= _FUTILE_COUNT_MAX or now < self._next_read_at):
             return
+        self._next_read_at = now + _READ_INTERVAL_SECONDS
         start_seconds, resident_bytes = time.thread_time(), _read_resident_bytes()
         self._resident_bytes = min(self._resident_bytes, resident_bytes)
         if resident_bytes > self._resident_bytes + _GROWTH_BYTES_MIN:
