@@ -5,4 +5,5 @@
 - **Fix.** The timeout of a pass or step grows only twice while its worker and all descendants have used under a tenth of a core. A deadlock or a dead mount fails the job after 3,180 s instead of 20,460.
 - **Cost.** A valid first pass that waits for over 640 failure timeouts without computing now fails the job; a higher failure timeout admits it. The processor time is read only from the third crash on.
 - **Test.** `test_timeout_stops_growing_only_for_a_blocked_pass` in `tests/unit/test_worker_process.py`.
+- **Limit.** At a failure timeout of 0.25 s, a blocked worker's heartbeats used 0.13 of a core, so its timeouts grew as before.
 - **Open.** An endless loop (`tests/known_bugs/test_permanent_hang.py`, xfail). Until it ends, a long computation looks the same, so any lower limit would fail a valid job.
