@@ -239,6 +239,50 @@ def test_binary_labels_get_a_sentinel_only_if_the_loss_does_not_add_them(open_co
     assert targets.labels.equal(pad_sequence([torch.arange(time) % 2 for time in lengths.tolist()], True, padding))
 
 
+class DecayingSum(nn.Module):
+    """A recurrence from the last frame to the first, like half of a bidirectional GRU. `extra` shifts its gate."""
+
+    def forward(self, features, extra):
+        states, gates = [torch.zeros_like(features[:, 0])], 0.6 - 0.05 * extra[..., None]
+        for time in reversed(range(features.shape[1])):
+            states.append(gates[:, time] * states[-1] + features[:, time] + 1)
+        return torch.stack(states[:0:-1], 1)
+
+
+def test_flag_of_a_recurrent_layer_is_not_taken_for_a_mask(open_corpus):  # noqa: F811
+    """Bug 1221."""
+    examples = [
+        {"features": torch.ones(time, 2), "labels": torch.arange(time) % 4, "extra": torch.arange(time) == 1}
+        for time in range(40, 72, 2)
+    ]
+    _, targets = read_padded_targets(
+        open_corpus, examples, lambda: Pipeline([DecayingSum(), nn.Linear(2, 8)], pass_lengths=False)
+    )
+    assert targets.extras["extra"].sum(1).eq(1).all()
+
+
+@pytest.mark.parametrize(("window", "layer_scale"), [(100, 1e-5), (8, 1)])
+def test_mask_with_a_weak_or_local_effect_masks_the_padded_frames(open_corpus, window, layer_scale):  # noqa: F811
+    def attend_weakly(encoder, values, mask):
+        times = torch.arange(mask.shape[1])
+        is_masked = ((times - times[:, None]).abs() > window) | mask[:, None]
+        weights = (values @ values.mT / 8).masked_fill(is_masked, -1e4).softmax(-1) * ~is_masked
+        return values + layer_scale * weights @ values
+
+    examples = [
+        {
+            "features": torch.randn(time, 2, generator=torch.Generator().manual_seed(time)),
+            "labels": torch.arange(time) % 4,
+            "extra": create_false(time),
+        }
+        for time in range(8, 72, 4)
+    ]
+    lengths, targets = read_padded_targets(
+        open_corpus, examples, lambda: Pipeline([Encoder(attend_weakly), nn.Linear(8, 8)], pass_lengths=False)
+    )
+    assert targets.extras["extra"].equal(torch.arange(lengths.max()) >= lengths[:, None])
+
+
 def test_additive_mask_of_pairs_masks_the_padded_frames(open_corpus):  # noqa: F811
     def attend_nearby_frames(encoder, values, mask):
         return encoder.layer(values, src_mask=mask.repeat_interleave(2, 0))

@@ -26,6 +26,7 @@ _FIXED_NAMES = ("attention_mask", "lengths")
 _MASKED_LOGIT = -10_000  # finite in float16, so that a row of padding gives no NaN
 _COMPARISON_NAMES = ("eq", "ne", "__eq__", "__ne__", "not_equal")
 _CONSTANT_COUNT_MAX = 4
+_OUTPUT_TOLERANCE = 1e-4  # of the largest output; far above the rounding error of float32
 
 
 def select_padding_values(
@@ -103,6 +104,13 @@ def select_padding_values(
             return not _are_close(compute_results(name, smallest), compute_results(name, 2 * value))
         return True
 
+    def is_rounding_effect(name: str, value: int) -> bool:
+        """A recurrent layer's response decays until it is rounded away, at a frame that depends on any input."""
+        expected, counts = count_trial_effects(), count_trial_effects((name, value))
+        if frame_mask is None or _is_lower(counts[:3], expected[:3]) or not expected[3] / 2 < counts[3] < expected[3]:
+            return False
+        return bool(counts[3] >= _count_affected_outputs(pipeline, fill_padding({}), frame_mask, _OUTPUT_TOLERANCE))
+
     def select_value(name: str, array: NDArray[Any]) -> int | None:
         """Prefer a value that lowers a count by itself. A constant of the loss must not change a stage's outputs."""
         expected, values = count_trial_effects(), [1 if array.dtype == bool else IGNORED_LABEL]
@@ -114,6 +122,7 @@ def select_padding_values(
             others = list(constants.values)[:_CONSTANT_COUNT_MAX]
             values += [value for value in others if preserves_outputs(name, value)]
         values = [value for value in values if (count_trial_effects((name, value)) <= expected).all()]
+        values = [value for value in values if not is_rounding_effect(name, value)]
         if array.dtype != bool:  # `_is_additive_mask` has tested the magnitude of `_MASKED_LOGIT`.
             values = [value for value in values if value == _MASKED_LOGIT or not is_used_as_number(name, value)]
         return max(values, key=lambda value: _is_lower(count_trial_effects((name, value)), expected), default=None)
@@ -169,15 +178,21 @@ def _get_trial_mask(batch: Batch, name: str) -> NDArray[np.bool_]:
     return mask
 
 
-def _count_affected_outputs(pipeline: Pipeline, batch: Batch, frame_mask: NDArray[np.bool_]) -> int:
+def _count_affected_outputs(
+    pipeline: Pipeline, batch: Batch, frame_mask: NDArray[np.bool_], tolerance: float = 0
+) -> int:
     """Return the number of output values that depend on the features in the later half of the padding.
 
-    A convolution may read the earlier half despite any mask.
+    A convolution may read the earlier half despite any mask. `tolerance` is relative to the largest finite value.
     """
     features, indices = batch.features.copy(), frame_mask.cumsum(1)
     np.moveaxis(features, batch.time_axis, 1)[2 * indices > indices[:, -1:]] = features.max()
     first, second = (_compute_outputs(pipeline, item) for item in (batch, replace(batch, features=features)))
-    return sum(int(left.ne(right).sum()) for left, right in zip(first, second, strict=True))
+    count = 0
+    for left, right in ((left.double(), right.double()) for left, right in zip(first, second, strict=True)):
+        scale = np.abs(left[left.isfinite()].numpy(force=True)).max(initial=0)
+        count += int((~left.isclose(right, rtol=0, atol=tolerance * scale)).sum())
+    return count
 
 
 def _is_additive_mask(pipeline: Pipeline, masked: Batch, doubled: Batch) -> bool:
