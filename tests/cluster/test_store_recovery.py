@@ -13,6 +13,7 @@ import pytest
 from kinetic import api
 from kinetic.errors import KineticError
 from kinetic.job.fenced_store import get_trust_prefix
+from kinetic.job.record import read_job
 from kinetic.protocol.continuity import GAP_TIMEOUTS
 from kinetic.protocol.records import CommitRecord, get_commit_record_key
 from kinetic.protocol.roster import ROSTER_KEY
@@ -209,6 +210,27 @@ def test_machine_that_has_missed_a_resume_confirms_no_restored_stop(create_clust
     job.start_worker("a")
     wait_until(lambda: not job.run.read_control().is_stopped)
     job.start_worker("b")
+    assert_job_continues(job, saved_records)
+
+
+def test_stop_after_a_restore_of_etcd_outlasts_the_resume_that_a_machine_restores(create_cluster_job, etcd, tmp_path):
+    """Bug 1241."""
+    job = create_cluster_job({"cluster.replicas": 1})
+    wait_for_roster(job, machines := start_machines(job, "ab"))
+    saved_records = stop_job(job, machines)
+    snapshot = etcd.save_data(tmp_path / "snapshot")
+    api.resume_run(job.job_file)
+    resume_id, machine = read_job(job.run.store)[0].resume_id, job.start_worker("a")
+    wait_until(lambda: len({path.read_bytes() for path in job.directory.glob("**/job.json")}) == 2, machine.read_output)
+    machine.kill_group()
+    etcd.replace_data(snapshot)
+    api.stop_run(job.job_file)
+    machine = job.start_worker("a")
+    wait_until(lambda: read_job(job.run.store)[0].resume_id == resume_id, machine.read_output)
+    assert job.run.read_control().is_stopped and machine.wait_for_exit() == 0
+    assert api.get_status(job.job_file).state == "stopped"
+    api.resume_run(job.job_file)
+    start_machines(job, "ab")
     assert_job_continues(job, saved_records)
 
 

@@ -135,7 +135,11 @@ class Run:
         )
 
     def request_stop(self) -> None:
-        update_control(self.store, lambda control: replace(control, is_stopped=True, stop_count=control.stop_count + 1))
+        def add_stop(control: Control) -> Control:
+            self.store.record_stop_request(control.stop_count + 1)  # First, so that no worker clears the stop.
+            return replace(control, is_stopped=True, stop_count=control.stop_count + 1)
+
+        update_control(self.store, add_stop)
         self.store.confirm_stop(self.job.resume_id)
 
     def is_complete(self, commit_records: Mapping[int, CommitRecord]) -> bool:

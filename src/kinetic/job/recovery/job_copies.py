@@ -5,6 +5,7 @@ import threading
 import time
 from collections.abc import Iterable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -15,7 +16,7 @@ from kinetic.job.fenced_store import FencedStore, treat_rejection_as_outage
 from kinetic.job.record import Job, decode_job, read_job
 from kinetic.job.recovery.rollback import read_roster
 from kinetic.network.addresses import parse_store_url
-from kinetic.protocol.records import JOB_KEY
+from kinetic.protocol.records import JOB_KEY, Control
 from kinetic.protocol.recovery.late_disks import has_missed_restart
 from kinetic.storage.disk_state import read_disk_state
 from kinetic.storage.files import write_file
@@ -70,13 +71,21 @@ def restore_job_record(
         stored, revision = read_job(unfenced_store)
         if not (newer := [data for data, job in copies.items() if _is_replacement(job, stored, store_url)]):
             return
+        newest = max(newer, key=lambda data: copies[data].resumed_at)
         if stored:  # First, or a process could read the resume's job record with the stop that preceded it.
             with suppress(FencedError):  # The job record has changed, so the swap fails too.
                 store = FencedStore(unfenced_store, stored, is_worker=True)
-                update_control(store, lambda control: replace(control, is_stopped=False, failure=None))
-        if unfenced_store.swap_record(JOB_KEY, revision, max(newer, key=lambda data: copies[data].resumed_at)):
+                if update_control(store, partial(_clear_earlier_stop, store if store_url else None)).is_stopped:
+                    store.confirm_stop(copies[newest].resume_id)
+        if unfenced_store.swap_record(JOB_KEY, revision, newest):
             logger.warning("The store had lost the job record or its last resume, which a data directory has restored.")
             return
+
+
+def _clear_earlier_stop(cluster_store: FencedStore | None, control: Control) -> Control:
+    """Keep only a stop that the operator has requested since the restore of a cluster's store."""
+    is_stopped = bool(control.is_stopped and cluster_store and cluster_store.has_stop_request(control.stop_count))
+    return replace(control, is_stopped=is_stopped, failure=None)
 
 
 def _is_replacement(job: Job, stored: Job | None, store_url: str | None) -> bool:
