@@ -11,7 +11,7 @@ Final losses in one process at a first beta of 0.95, for each seed:
 
 | Task | Before | After |
 |---|---|---|
-| 24 x 1, a lead of 20 | 0.260 | 0.208, 0.208 |
+| 24 x 1, a lead of 20 | 0.260, 0.298 | 0.208, 0.208 |
 | Pendulum, 8 stages, held out | 0.444, 0.465, 0.461 | 0.434, 0.436, 0.440 |
 | Teacher, 8 stages, held out | 0.659, 0.675, 0.678 | 0.667, 0.670, 0.676 |
 | 16 stages with SOAP, a lead of 32 | 0.473 | 0.472 |
