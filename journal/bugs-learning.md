@@ -99,6 +99,8 @@ about a third of its rate.
 ends at 0.173 against 0.165. In a built-in job of 3,000 steps, a slow stage cost 8 to 9% with shedding and 4 to 7% without
 (three seeds). Its cost in long jobs was not measured.
 
+A rate that falls with the lead was later [rejected](bugs/740-lag-raises-final-loss.md).
+
 **A second attempt.** The first measurements slowed only stage 1. A slow last stage costs more. These are changes of the held-out loss
 against the same seeds without lag, in one process with artificial delays, for jobs of about 1,500 to 3,000 steps and two or three seeds.
 

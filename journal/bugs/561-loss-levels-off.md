@@ -8,3 +8,5 @@
 Backpropagation falls by 0.009 to 0.015 and ends higher, so a rule would probably have to learn more slowly to pass.
 
 **Test.** The original one is back as an expected failure: `test_the_loss_keeps_falling_with_late_feedback_and_weight_decay`.
+
+A rate that falls with the lead was [rejected](740-lag-raises-final-loss.md) too.

@@ -35,6 +35,7 @@ The two changes of the rate lower both losses, and the delay's cost from 10% to 
 | Teacher | 200 | 0.777 | 0.894 | 15% |
 
 It is rejected. The delay's cost on 24 x 1 only falls from 8% to 7%, and long leads lose far more, as in an outage. **Wrong guess:** that a long lead harms mainly by too high a rate.
-Bugs 45, 561 and 821 were not run with it.
+Bug 821's test rises from 1.23 to 1.36 times backpropagation's loss. In bug 45's test, lag costs 31% instead of 37%, but only because both losses rise, by 8 and 13%.
+Bug 561's test passes, probably because the model learns more slowly.
 
 **Test.** `test_moving_lead_costs_at_most_two_percent_of_loss` is an expected failure. It has the benchmark's settings on a shorter task, where the moving lead costs 8%.

@@ -15,3 +15,5 @@ The head also had its full weight at delays that true gradients alone tolerate.
 On workers under moving lag it ends at 1.11, and with RAdam under random delays at 1.5 to 1.7.
 
 **Failed attempts** are in [the decision](../delay-only-additions.md#the-heads-weight).
+
+A rate that falls with the lead was [rejected](740-lag-raises-final-loss.md) too.
