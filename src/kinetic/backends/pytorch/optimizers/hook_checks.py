@@ -9,6 +9,7 @@ from contextlib import suppress
 
 import numpy as np
 
+from kinetic.backends.pytorch.optimizers.factory import has_attached_code
 from kinetic.backends.pytorch.optimizers.updater import TorchUpdater
 from kinetic.backends.pytorch.torch_internals import list_step_hooks
 from kinetic.backends.pytorch.validation.fingerprint import compute_fingerprint, measure_distance
@@ -33,7 +34,8 @@ _GRADIENT_SCALES = (1e-4, 1.0, 1e-2)  # With Adam, a limit shows only if it chan
 
 
 def find_hook_variables(updater: TorchUpdater) -> dict[str, Variable]:
-    hooks = [hook for item in updater.optimizers for hook in (*list_step_hooks(item), vars(item).get("step"))]
+    optimizers = filter(has_attached_code, updater.optimizers)  # A scheduler also replaces `step`.
+    hooks = [hook for item in optimizers for hook in (*list_step_hooks(item), vars(item).get("step"))]
     return find_variables({"hooks": hooks})
 
 
