@@ -197,11 +197,17 @@ def test_snapshots_of_the_store_and_of_one_disk_lose_no_saved_step(seed):
     run_with_rollback(seed)
 
 
-def lose_power(seed, replica_count, lost_count, restarts_store):
+def count_copies(cluster, is_selected):
+    return sum(is_selected(file_id) for machine in cluster.machines for _, file_id in machine.disk.files)
+
+
+def lose_power(seed, replica_count, lost_count, restarts_store, *, has_commit_in_flight=False):
     """Destroy `lost_count` of the three copies, and start the other machines and spares."""
     settings = {"stage_count": 1, "replica_count": replica_count, "durable_copies": 3, "fsync_seconds": 0.1}
     cluster = start_training(create_cluster(seed, microbatch_count=10**4, **settings))
     run_for(cluster, 2 + cluster.random.random())
+    while has_commit_in_flight and count_copies(cluster, cluster.commit_records[0].commit_id.__lt__) < 2:
+        cluster.scheduler.run_for(0.0005)
     lost_machines = list_holders(cluster, 0)[:lost_count]
     stop_machines(cluster, cluster.machines)
     destroy_disks(cluster, lost_machines)
@@ -221,6 +227,17 @@ def test_power_failure_needs_no_operator_unless_one_rollback_could_hide_a_write(
     seed, replica_count, lost_count, restarts_store
 ):
     await_commits(lose_power(seed, replica_count, lost_count, restarts_store))
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_recovery_after_a_power_failure_needs_no_operator_if_it_is_interrupted(seed):
+    """Bug 1200: the first attempt has copied a commit that was in flight, under an id that the store does not know."""
+    cluster = lose_power(seed, 5, 1, restarts_store=True, has_commit_in_flight=True)
+    while not count_copies(cluster, lambda file_id: file_id.number == 0):
+        cluster.scheduler.run_for(0.01)
+    stop_machines(cluster, cluster.machines)
+    start_machines(cluster, cluster.machines)
+    await_commits(cluster)
 
 
 @pytest.mark.parametrize("seed", range(4))

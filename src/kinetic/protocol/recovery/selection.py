@@ -11,6 +11,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from kinetic.protocol.ledger import decode_ids, encode_ids
+from kinetic.protocol.lineage import get_commit_lineage
 from kinetic.protocol.plan import Plan
 from kinetic.protocol.records import NO_COMMIT_ID, Commit, CommitId, CommitRecord, Roster, StageState
 from kinetic.protocol.recovery.common_cut import INEXACT_RISK, CommonCut, count_saved_batches_max, find_common_pins
@@ -94,7 +95,8 @@ def continues_record(version: Commit | None, record: CommitRecord | None) -> boo
         return not (record and record.commit)
     if not record:
         return False
-    return may_be_in_flight(version.id, record) or (
+    # An interrupted recovery has copied the version under another id, but the lineage keeps the original one.
+    return may_be_in_flight(get_commit_lineage(version).id, record) or (
         record.commit is not None and version.sha256 == record.commit.sha256
     )
 
