@@ -128,6 +128,23 @@ def test_chain_trains_on_after_all_machines_of_a_stage_have_failed(replica_count
     assert measure_goodput(cluster, 4) > 0.4 * goodput
 
 
+@pytest.mark.parametrize("is_power_loss", [False, True])
+def test_standby_that_starts_after_the_death_of_its_stage_takes_over(is_power_loss):
+    """Bug 1201: it has never had a sync, and no recovery has left the stage's record vacant."""
+    cluster = start_chain(6, durable_copies=3)
+    goodput = measure_goodput(cluster, 2)
+    addresses = {host.node.context.member.address for host in cluster.get_hosts() if host.node.context.stage == 2}
+    machines = [machine for machine in cluster.machines if machine.address in addresses]
+    for machine in machines:
+        cluster.stop_process(machine, is_power_loss=is_power_loss)
+    for machine in machines:
+        if machine.stage != 2:
+            cluster.start_process(machine)
+    cluster.scheduler.run_for(14 * cluster.plan.failure_timeout_seconds)
+    assert cluster.commit_records[2].leader.is_standby and not cluster.statistics["recoveries"]
+    assert measure_goodput(cluster, 4) > 0.4 * goodput
+
+
 @pytest.mark.parametrize("spare_count", [0, 1])
 def test_sole_replica_that_leaves_hands_its_stage_to_a_standby(spare_count):
     cluster = start_chain(spare_count=spare_count)

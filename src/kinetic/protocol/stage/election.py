@@ -30,7 +30,7 @@ from kinetic.protocol.stage.leader_probe import LeaderProbe
 MISSED_HEARTBEAT_COUNT = 3
 STORE_SILENCE_TIMEOUTS = 4  # a leader that its replicas still hear is replaced after this many failure timeouts
 _WORKING_TIMEOUT_RATIO = 16  # bounds the extension of the isolation timeout, since a stall may have other causes
-_VACANCY_TIMEOUTS = 8  # after a recovery, a standby leaves a stage to its own machines for this many failure timeouts
+_VACANCY_TIMEOUTS = 8  # for which a standby that has heard no leader leaves a stage to its own machines
 OVERDUE_PASS_COUNT = 4  # a worker whose link is open may be silent for this many of the longest passes
 
 
@@ -145,11 +145,13 @@ class Election:
             self._polled_at - self._unchanged_since > timeout,
         )
         is_suspected = commit_record.term == self.suspected_term
-        if member.is_standby and commit_record.is_vacant:  # It has no initial weights.
+        if member.is_standby and (commit_record.is_vacant or self._synced_saved_step < 0):
+            # The stage's own machines may merely be later, and a standby has no initial weights.
             seconds = self._polled_at - self._unchanged_since
             has_failed = bool(commit_record.commit) and seconds > _VACANCY_TIMEOUTS * self._plan.failure_timeout_seconds
-        elif member.is_standby:  # It starts no stage, since the stage's own machines may merely be later.
-            has_failed = is_suspected and is_dead and self._synced_saved_step >= 0
+            has_failed &= commit_record.is_vacant or (is_suspected and is_dead)
+        elif member.is_standby:
+            has_failed = is_suspected and is_dead
         else:
             has_failed = (is_suspected and (is_dead or self._is_isolated(commit_record))) or commit_record.is_vacant
         has_version = self._synced_saved_step >= 0 or bool(commit_record.commit)  # After a recovery it has had no sync.
