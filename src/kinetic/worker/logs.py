@@ -4,6 +4,7 @@ import json
 import logging
 import os
 import threading
+import traceback
 from logging.handlers import RotatingFileHandler
 from pathlib import Path
 from queue import SimpleQueue
@@ -20,6 +21,18 @@ class _JsonFormatter(logging.Formatter):
         return json.dumps({**fields, "source": record.name, "message": super().format(record)})
 
 
+def _is_harmless(record: logging.LogRecord) -> bool:
+    """Return whether a library reports something routine as a warning or an error.
+
+    uvloop never retrieves the result of a TLS handshake that is cancelled as it starts. urllib3 closes the connections
+    beyond its pool's size, which the store's threads of several standbys exceed.
+    """
+    if record.name == "asyncio" and record.exc_info and isinstance(record.exc_info[1], ConnectionError):
+        frames = traceback.walk_tb(record.exc_info[2])
+        return any(frame.f_code.co_name.endswith("SSLProtocol._on_handshake_complete") for frame, _ in frames)
+    return record.name == "urllib3.connectionpool" and record.getMessage().startswith("Connection pool is full")
+
+
 class _BackgroundHandler(logging.Handler):
     """Writes to `target` on a thread, so that a hung disk blocks no caller. A full queue drops further records.
 
@@ -29,6 +42,7 @@ class _BackgroundHandler(logging.Handler):
     def __init__(self, target: logging.Handler) -> None:
         super().__init__()
         self.setFormatter(_JsonFormatter())
+        self.addFilter(lambda record: not _is_harmless(record))
         self._target, self._pid = target, os.getpid()
         self._queue: SimpleQueue[logging.LogRecord | threading.Event] = SimpleQueue()
         threading.Thread(target=self._write_records, name="log", daemon=True).start()
