@@ -113,6 +113,19 @@ def test_job_continues_in_one_zone_and_spreads_again():
     check_audit(cluster)
 
 
+@pytest.mark.parametrize(("zones", "saves"), [("ab", False), ("abb", False), ("abc", True)])
+def test_zone_that_is_cut_off_loses_its_stages_only_to_two_others(zones, saves):
+    """Bug 1203. Both sides reach the store."""
+    run_for(cluster := start_job(zones, replica_count=3, has_standbys=True, microbatch_count=10**5), 3)
+    addresses = {machine.address for machine in cluster.list_machines("a")}
+    cluster.network.add_partition(lambda sender, receiver: (sender in addresses) != (receiver in addresses))
+    cluster.scheduler.run_for(2 * cluster.plan.failure_timeout_seconds)
+    commit_id = cluster.commit_records[0].commit_id
+    cluster.scheduler.run_for(FAILOVER_TIMEOUT_COUNT * cluster.plan.failure_timeout_seconds)
+    assert not cluster.statistics["single-zone commits"]
+    assert (cluster.commit_records[0].commit_id > commit_id) == saves
+
+
 def spread_with_an_isolated_stage(cluster):
     """A second zone returns, which the middle stage cannot reach."""
     addresses = {machine.address for machine in cluster.get_machines(1)}

@@ -79,14 +79,19 @@ class PartitionDetector:
 
     def _update_verdict(self, *, is_settled: bool) -> None:
         votes = {self._context.stage: max(1, self._count_replicas())} if self._has_own_vote else {}
+        other_zones: set[str] = set()
         for stage, (record, _, changed_round) in self._records.items():
             count = max(1, sum(not member.is_standby for member in record.get_members()))
             if record.leader.address in self._reached_addresses:
                 votes[stage] = count
             elif self._round_count - changed_round < _SILENT_ROUND_COUNT:
                 votes[stage] = -count
+                other_zones.add(record.leader.zone)
         balance = sum(votes.values())
         is_larger = not votes or balance > 0 or (is_settled and not balance and votes[min(votes)] > 0)
+        # If one other zone took this zone's stages, this zone would count as lost, and that one would save alone.
+        is_other_zone = len(other_zones) == 1 and self._context.member.zone not in other_zones
+        is_larger |= is_settled and is_other_zone and self._plan.durable_zones > 1
         if is_larger or self._round_count >= _SETTLING_ROUND_COUNT + _YIELDING_ROUND_COUNT:
             # A verdict lasts as long as it has taken, so that checks delay at most half of the commits.
             self._allowed_until = self._host.now + max(1, self._round_count) * self._round_seconds
