@@ -313,6 +313,8 @@ class Outbox:
                 if receiver and self._is_connecting(receiver):
                     break
                 receiver, share = self._select_substitute(routing), 1
+                if not receiver:  # A new table has just removed the last ready one.
+                    break
             credit = window_steps * min(share, self._share_max)
             # A lost batch passes an inbox that is full of later steps, which cannot run before it.
             # The credit falls with the share, so a batch waits only if an acknowledgement is certain to follow.
@@ -336,8 +338,8 @@ class Outbox:
         is_new = self._context.host.now - receiver.opened_at < self._plan.heartbeat_seconds
         return is_new and receiver.address not in self._failed_at
 
-    def _select_substitute(self, routing: Routing) -> _Receiver:
+    def _select_substitute(self, routing: Routing) -> _Receiver | None:
         """Return the ready receiver that would finish a further batch first."""
         counts = dict(zip(routing.addresses, routing.list_counts(), strict=True))
         ready = [receiver for receiver in self._receivers.values() if receiver.is_ready]
-        return max(ready, key=lambda receiver: counts.get(receiver.address, 0) / (len(receiver.unaccepted) + 1))
+        return max(ready, key=lambda item: counts.get(item.address, 0) / (len(item.unaccepted) + 1), default=None)
