@@ -574,3 +574,36 @@ In stages of 8 or more replicas, 57 faults began during a takeover with at least
 - One worker logged an unretrieved `ConnectionResetError` of uvloop's TLS handshake as an error, and trained on.
 
 Since 87d14831, heads of two blocks and the slow average need 16 stages, so only the runs at c9a4763a had them. No run had 20 replicas, zones, a fault of etcd or a lost disk.
+
+## Release 0.4.1: deep chains, zones and faults of etcd
+
+Another model that wrote none of the changes extended that harness, on 6 cores of a machine that was nearly always saturated. It checked the source of c88fce3f, and later runs had the fixes of its own finds.
+The checker reported each of 9 errors that were planted in a record. **No run lost a saved step or counted a batch twice.** It found bugs 1200 to 1204, which are fixed.
+
+| Job | Besides random or scripted faults |
+|---|---|
+| 16 x 1, SOAP (two runs, and a restore); 16 x 1, PyTorch | The slow average never halved across 339 changes of term. `tests.replay` recomputed 15,343 steps and 160 versions of such a job bit for bit, across 214 changes of leader. |
+| 1 x 8, PyTorch with a restore; 1 x 8 with passes that sleep | Each of three throttled leaders handed over once. |
+| 2 x 8, PyTorch, K = 20, buffers of 1 MiB that may spill | Faults of etcd and emptied disks during takeovers |
+| 3 x 1 and 5 spares, PyTorch with a moving average in a buffer, and a restore | Each version had the buffer's expected position. |
+| 2 x 8, `delayed` and `backprop`, with restores | In float32, `backprop` ended 1.2e-7 from the run without faults. |
+| 3 x 8, 3 x 3, 2 x 4 and 2 x 3 in zones, `durable_zones = 2` | Lost zones, also with etcd, and partitions |
+| 3 x 8 with passes that sleep | 23 spells of lag moved no worker. |
+| 2 x 8 that grows to 20 workers | A stage's 9 machines got SIGTERM together, and their disks were deleted. |
+| 2 x 36 | Up to 248 sockets in a worker |
+| 2 x 4, width 1,024 | Two spells of lag, and 5 handovers in all |
+| 5 x 1 and 3 x 2 | Restarts of all workers; etcd and a disk from snapshots |
+
+Twenty runs had 303 faults: 123 duty cycles of SIGSTOP, 41 kills, 29 kills or pauses of etcd's members, 28 partitions, 21 pauses, 14 failing, full or slow disks, 13 SIGTERMs, 12 emptied or damaged disks,
+12 emptied or restored stores, 8 bursts of TCP resets and 2 power failures. The scripted losses of machines and zones are not counted. The records hold 16,923 commits, 80,286 steps, 162,453 true gradients,
+1,243 handovers, 13 recoveries and 70 checkpoints. Of 26 audits, 24 exited 0. The others refused a waiting recovery: bug 1200, and an emptied disk of three domains with an emptied etcd, which is documented.
+
+| Result | Promises |
+|---|---|
+| Held | P1 to P5; exact replays; saves at most 60 s apart once faults allow them; no return to initial weights; rebuilt stores, `--accept-loss`, copied directories and late machines; departures, growth and moves; lost zones |
+| Broken | No operator after a power failure (1200), takeover by standbys (1201, 1204), and no saves in a partitioned zone (1203) |
+| Not checked | Non-finite values, long passes, bounds on disk and memory, the window's and the lead limit's sizes, the share of time in commits, a run directory's store, `missed/`, `--stage`, a leaver's timeouts, goodput between distant zones, overlapping requests and damaged checkpoints |
+
+- The pause after moving lag is the documented drain: stage 0 saved nothing for 4 s while the later stages caught up 20 steps.
+- At 2 x 36, a stage passed through four terms in 23 s without a step. A new leader waits only one heartbeat for its first step, and the 72 workers starved. That may also explain the earlier gaps on overloaded cores; it was not repeated on idle ones.
+- A lone zone once saved 7 failure timeouts after the loss of the other, 3 s after a partition had ended. The timer of that partition may have kept running.
