@@ -597,6 +597,7 @@ The checker reported each of 9 errors that were planted in a record. **No run lo
 Twenty runs had 303 faults: 123 duty cycles of SIGSTOP, 41 kills, 29 kills or pauses of etcd's members, 28 partitions, 21 pauses, 14 failing, full or slow disks, 13 SIGTERMs, 12 emptied or damaged disks,
 12 emptied or restored stores, 8 bursts of TCP resets and 2 power failures. The scripted losses of machines and zones are not counted. The records hold 16,923 commits, 80,286 steps, 162,453 true gradients,
 1,243 handovers, 13 recoveries and 70 checkpoints. Of 26 audits, 24 exited 0. The others refused a waiting recovery: bug 1200, and an emptied disk of three domains with an emptied etcd, which is documented.
+With all five fixes, runs of 3 x 8 and 16 x 1 passed too, with about 65 further faults, 4,665 commits and 10 checkpoints.
 
 | Result | Promises |
 |---|---|
