@@ -252,3 +252,14 @@ A model that wrote none of them reviewed the tests that the fixes of bugs 600, 1
 A model that did not write it checked the change to `test_three_hosts_take_turns_with_the_steps_of_a_slow_stage_whose_step_is_one_batch`, which keeps its bound of 0.84 and its count of hosts, and measures 10 and 20 s instead of 3 and 5.
 The old test was wrong, since one step moved its ratio by 0.008 and four consecutive intervals of 5 s give 0.855, 0.839, 0.839 and 0.855, on both sides of the bound.
 The new one is as strict for the lasting rate (0.847, against 0.730 with `_ALTERNATING_COUNT = 1`, which leaves two hosts), and although a loss in the first 5 s alone now weighs a quarter as much, one of 4 steps still fails it.
+
+A model that wrote none of them reviewed the tests that the fixes of bugs 48, 352, 960, 1063, 1064 and 1068 changed.
+
+| Test | Verdict |
+|---|---|
+| A collapse within the noise (48) | As strict. The same losses and the same assertion now pass, and the job of two steps keeps its strict `xfail`. |
+| Nonlinear labels (48) | The unit test alone is weaker: it calls `judge_change` with a fixed held-out loss, where the old one evaluated the model. The new test in `cluster/test_constant_predictions.py` asserts the exit code at the same rate and step count, so together they are stricter. |
+| Few label changes (352) | Stricter. The old seed must still fail the run, and so must 15 of 20 seeds. Two controls are new. |
+| A custom optimizer's term (1063) | As strict: the same class, data and 3%. |
+| A constant in the loss (1064) | Stricter: equal limits instead of a ratio of 1.5. |
+| `run_training` in `cluster/test_constant_predictions.py` | As strict. No earlier caller passes either of the two settings that can now be overridden. |

@@ -23,4 +23,6 @@ one of AdamW, where backpropagation has 0.0052. The fit of two vectors still mis
 
 **Cost.** A few more sweeps over the weights of a stage with user code, not timed. Those two regressions changed by 2 and 9%, and by -11 and 8%, for two seeds.
 
+The estimate also mistook growing weights for a decay, which was [bug 1401](1401-decay-estimate-raises-loss.md).
+
 **What remains.** A term that is not proportional to the weights. A pre hook applies any term exactly.

@@ -1,4 +1,4 @@
-# 1064: a constant in the loss lengthened the lead
+# 1064: a constant in the loss lengthened the lead (partly open)
 
 **Found by** a model-run review of the documented limits. **Symptom.** With 100 added to a cross-entropy, the lead limit was 8 steps instead of 2.
 
@@ -11,5 +11,8 @@ a tenth of the loss of zero outputs, so most jobs are unchanged. A loss with par
 
 **Test.** `tests/unit/test_loss_floor.py`.
 
-**Cost.** Up to 40 passes through the loss for each sample of the dry run, not timed. The entropy of smoothed or soft labels is such a floor, so those jobs can have shorter leads; that was not measured.
-A constant below a tenth of the first loss still counts.
+**Cost.** Up to 40 passes through the loss for each sample of the dry run, not timed. The entropy of smoothed or soft labels is such a floor, so those jobs can have shorter leads. With a smoothing of 0.1 in a function, an independent check
+found a limit of 2 steps instead of 8, as without smoothing. The final loss changed by under 0.1%, on two tasks at delays of 4 to 200 in one process.
+
+**What remains.** A constant below a tenth of the first loss still counts: 0.1 gives a limit of 8 steps instead of 2. So does the smoothing of `nn.CrossEntropyLoss`, which is not searched for a floor.
+Both are expected failures in that test file. A lower threshold was not tried: a search that ends in a local minimum would give a false floor, and a tolerated delay near 0 when the loss reaches it.

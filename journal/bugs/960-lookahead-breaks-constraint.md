@@ -22,7 +22,7 @@
 
 **Tests.** `tests/unit/test_bounded_lookahead.py`, and on workers `test_no_replica_runs_a_pass_with_weights_beyond_the_bounds_of_a_hook`.
 
-**Cost.** A stage with a hook sends 6 bytes for each weight instead of 2, and saves 2.5 more copies of its weights. A regression at a delay of 4 ends higher, in one process with three seeds:
+**Cost.** A stage with a hook that [writes to the weights](1400-every-hook-pays-for-bounds.md) sends 6 bytes for each weight instead of 2, and saves 2.5 more copies of its weights. A regression at a delay of 4 ends higher, in one process with three seeds:
 
 | Optimizer | Change of the loss | Seed 0 over backpropagation's, before and after |
 |---|---|---|

@@ -65,3 +65,95 @@ def test_new_leader_continues_with_the_same_weights():
     resumed = create_chain(BOUNDS, [], wire_dtype="bfloat16", states=[copy_state(chain.leaders[0])])
     expected, actual = (item.train_steps(range(60, 70)).get_parameters()["0.weight"] for item in (chain, resumed))
     np.testing.assert_array_equal(actual, expected)
+
+
+def create_layer():
+    """The weights are within the bounds, and exact in bfloat16. Two large ones widen the tensor's range."""
+    layer = nn.Linear(FEATURE_COUNT, CLASS_COUNT, bias=False)
+    nn.init.constant_(layer.weight, 2**-7)
+    layer.weight.data[-1, -2:] = torch.tensor([-0.125, 0.125])
+    return layer
+
+
+def create_hook_chain(hook, is_pre_hook=False, pass_weights=None, **options):
+    """`hook` gets the weight and a saved step count."""
+
+    def create_optimizer(parameters, learning_rate, stateful):
+        optimizer = torch.optim.AdamW(parameters.values(), learning_rate)
+        stateful["counts"] = counts = {"step": 0}
+
+        @torch.no_grad()
+        def call_hook(*_):
+            counts["step"] += 1
+            hook(parameters["0.weight"], counts["step"])
+
+        (optimizer.register_step_pre_hook if is_pre_hook else optimizer.register_step_post_hook)(call_hook)
+        return optimizer
+
+    def build_pipeline():
+        layer = create_layer()
+        if pass_weights is not None:
+            layer.register_forward_pre_hook(lambda module, _: pass_weights.append(module.weight.detach().clone()))
+        return Pipeline([layer], create_optimizer=create_optimizer, verify_passes=False)
+
+    return Chain(build_pipeline, wire_dtype="bfloat16", **options)
+
+
+@pytest.mark.parametrize(
+    ("hook", "is_pre_hook"),
+    [
+        pytest.param(lambda weight, _: nn.utils.clip_grad_norm_([weight], 1e9), True, id="gradient clipping"),
+        pytest.param(lambda weight, _: (weight.norm().item(), weight.grad.norm().item()), False, id="logging"),
+        pytest.param(lambda weight, _: torch.zeros_like(weight).lerp_(weight, 0.1), False, id="moving average"),
+    ],
+)
+def test_hook_that_writes_no_weight_has_the_steps_and_bytes_of_an_optimizer_class(hook, is_pre_hook):
+    class UnboundedAdamW(torch.optim.AdamW):
+        pass
+
+    def build_pipeline():
+        return Pipeline([create_layer()], create_optimizer=lambda items, rate: UnboundedAdamW(items.values(), rate))
+
+    expected = Chain(build_pipeline, wire_dtype="bfloat16").train_steps(range(30))
+    first = create_hook_chain(hook, is_pre_hook).train_steps(range(20))
+    actual = create_hook_chain(hook, is_pre_hook, states=first.dump_states()).train_steps(range(20, 30))
+    np.testing.assert_array_equal(actual.get_parameters()["0.weight"], expected.get_parameters()["0.weight"])
+    assert actual.leaders[0].encode_exact_values() == [b"", b""]
+    assert "optimizer/lookahead_weights_range" not in actual.dump_states()[0]
+
+
+OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 960: a bound before its first write")
+
+
+@pytest.mark.parametrize(
+    "hook",
+    [
+        pytest.param(lambda weight, _: weight.clamp_(-BOUNDS, BOUNDS), id="in place"),
+        pytest.param(lambda weight, _: torch.clamp(weight, -BOUNDS, BOUNDS, out=weight), id="out"),
+        pytest.param(lambda weight, _: setattr(weight, "data", weight.clamp(-BOUNDS, BOUNDS)), id="assignment"),
+        pytest.param(lambda weight, step: step > 2 and weight.clamp_(-BOUNDS, BOUNDS), id="late"),
+        pytest.param(lambda weight, _: (weight.abs() > BOUNDS).any() and weight.clamp_(-BOUNDS, BOUNDS), id="branch"),
+        pytest.param(
+            lambda weight, _: (weight.abs() - BOUNDS).max().item() > 0 and weight.clamp_(-BOUNDS, BOUNDS),
+            id="branch on a float",
+            marks=OPEN_BUG,
+        ),
+    ],
+)
+def test_each_form_of_write_bounds_the_passes(hook):
+    chain = create_hook_chain(hook, pass_weights=(pass_weights := []))
+    pass_weights.clear()
+    chain.train_steps(range(60))
+    magnitudes = torch.stack(pass_weights).abs()
+    assert (magnitudes <= BOUNDS).all() and (magnitudes == BOUNDS).any()
+
+
+def test_new_leader_keeps_the_bounds_of_an_earlier_write_through_numpy():
+    def clip_once(weight, step):
+        if step == 10:
+            weight.detach().numpy().clip(-0.02, 0.02, out=weight.detach().numpy())
+
+    chain = create_hook_chain(clip_once).train_steps(range(20))
+    resumed = create_hook_chain(clip_once, states=chain.dump_states())
+    expected, actual = (item.train_steps(range(20, 30)).leaders[0].encode_exact_values() for item in (chain, resumed))
+    assert actual == expected != [b"", b""]

@@ -5,8 +5,9 @@ import pytest
 import torch
 from torch import nn
 
+from kinetic.learning import whitening
 from kinetic.pytorch import Pipeline
-from tests.learning_support import SmoothRegression, build_model, train_chain
+from tests.learning_support import SmoothRegression, build_model, evaluate_chain, train_chain
 
 
 def build_linear_model(name, has_hook):
@@ -72,3 +73,24 @@ def test_term_of_a_custom_optimizer_has_the_strength_that_it_has_in_pytorch(pena
     actual, expected = (train_chain(model, 600, 0).get_parameters()["0.weight"] for model in models)
     error = np.linalg.norm(actual - expected) / np.linalg.norm(expected)
     assert error < 0.03, f"the weights differ by {error:.0%} from those of backpropagation"
+
+
+class AdamWSubclass(torch.optim.AdamW):
+    pass
+
+
+def build_perceptron():
+    layers = [nn.Linear(6, 48), nn.GELU(), nn.Linear(48, 48), nn.GELU(), nn.Linear(48, 4)]
+    return Pipeline([nn.Sequential(*layers)], create_optimizer=lambda items, rate: AdamWSubclass(items.values(), rate))
+
+
+def test_growing_weights_are_not_mistaken_for_a_weight_decay(monkeypatch):
+    """Bug 1401: the estimate raised the loss of every optimizer with user code."""
+
+    def measure_loss():
+        model = build_model(1, model={"factory": f"{__name__}:build_perceptron"}, learning_rate=0.003)
+        return evaluate_chain(train_chain(model, 400, 0))["loss"]
+
+    actual = measure_loss()
+    monkeypatch.setattr(whitening._WhitenedTensor, "estimate_decay_term", lambda _: None)
+    assert actual < 1.02 * measure_loss()

@@ -18,8 +18,12 @@ def create_model_with_constant(function, constant, kind="classes"):
     return create_model(build_pipeline, kind)
 
 
-def test_constant_in_the_loss_does_not_change_the_lead_limit():
-    models = (create_model_with_constant(cross_entropy, constant) for constant in (0, 100))
+OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1064: a small floor is not measured")
+
+
+@pytest.mark.parametrize("added_constant", [100, pytest.param(0.1, marks=OPEN_BUG)])
+def test_constant_in_the_loss_does_not_change_the_lead_limit(added_constant):
+    models = (create_model_with_constant(cross_entropy, constant) for constant in (0, added_constant))
     expected, actual = (
         train_chain(model, 200, 2, total_steps=10_000).optimizers[0].get_lead_limit().steps for model in models
     )
@@ -40,3 +44,11 @@ def test_floor_above_the_loss_is_ignored():
     for controller in controllers:
         controller.observe_gradient(0.01, 2.0, 1, 1)
     assert controllers[0].tolerated_steps == controllers[1].tolerated_steps
+
+
+@OPEN_BUG
+def test_label_smoothing_has_the_same_floor_in_a_module_and_in_a_function():
+    loss = nn.CrossEntropyLoss(label_smoothing=0.1)
+    module_model = create_model(lambda: Pipeline([nn.Linear(FEATURE_COUNT, CLASS_COUNT)], loss=loss))
+    expected = create_model_with_constant(loss, 0).profile.chain["loss_floor"]
+    assert module_model.profile.chain["loss_floor"] == pytest.approx(expected, abs=1e-3)

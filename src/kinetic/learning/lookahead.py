@@ -70,6 +70,9 @@ class Lookahead:
         if history is not None and history.shape == self._history.shape:
             self._history[:] = history
 
+    def copy_history(self, source: "Lookahead") -> None:
+        self._history[:] = source._history
+
     def _clip_values(self, values: Array) -> None:
         """A subclass may limit the extrapolated `values`."""
 

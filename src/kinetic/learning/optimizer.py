@@ -41,9 +41,9 @@ from kinetic.learning.wire import check_finite, create_encoded, sum_products, wr
 
 STATE_VERSION = 6
 _STATE_COPIES_MAX = 9  # weights, their look-ahead, two moments, the waiting gradients, and two vectors of each filter
-_STEP_HOOK_COPIES = 3  # the range and the float32 values of `BoundedLookahead`
+_POST_HOOK_COPIES = 3  # the range and the float32 values of `BoundedLookahead`
 _AVERAGES_NAME, _FLAGS_NAME = "optimizer/averages", "optimizer/late_flags"
-_LOOKAHEAD_NAME = "optimizer/lookahead_weights"
+_LOOKAHEAD_NAME, _HOOK_WRITES_NAME = "optimizer/lookahead_weights", "optimizer/has_hook_writes"
 _AVERAGE_RATE = 0.02
 _OUTAGE_MARGIN_STEPS = 32  # only an outage takes a stage this far beyond its measured lead
 _ONSET_COSINE_MIN = 0.1
@@ -145,7 +145,7 @@ class FlatOptimizer:
             weight_decay=settings.weight_decay,
             prefix="optimizer/predictor_",
         )
-        is_exact = stage.has_exact_vectors and training.wire_dtype != "float32"
+        self._is_exact = stage.has_exact_vectors and training.wire_dtype != "float32"
         self._whitener = self._head_whitener = None
         if has_whitening(training):
             # A shorter gradient lowers SGD's rate, and AdamW's until its second moment has followed. That suits random
@@ -160,15 +160,11 @@ class FlatOptimizer:
             self._head_whitener = Whitener(
                 head_layout, self._head_weights, self._head_gradient, "optimizer/predictor_whitening/"
             )
-        self._lookahead, self._head_lookahead = (
-            Lookahead(weights, training.wire_dtype, name, item.find_vector_indices() if is_exact else None)
-            for weights, item, name in (
-                (self._weights, layout, _LOOKAHEAD_NAME),
-                (self._head_weights, head_layout, "optimizer/predictor_lookahead"),
-            )
-        )
-        if self._has_step_hooks():
-            self._lookahead = BoundedLookahead(self._weights, _LOOKAHEAD_NAME, has_exact_values=is_exact)
+        self._has_seen_hook_writes: bool | None = None  # None without post hooks, and until their first call
+        if self._has_post_hooks() and state and _HOOK_WRITES_NAME in state:
+            self._has_seen_hook_writes = bool(state[_HOOK_WRITES_NAME])
+        self._lookahead = self._create_stage_lookahead()
+        self._head_lookahead = self._create_lookahead(self._head_weights, head_layout, "optimizer/predictor_lookahead")
         self._limiter, self._outliers = GradientLimiter(), OutlierDetector()
         self._rule, self._lead = None, LeadController(stage.stage_count, stage.loss_floor)
         if head_layout.size:
@@ -297,6 +293,8 @@ class FlatOptimizer:
         # The covariances are those of a few ordinary steps, and their transform would turn an outlier into noise.
         whitener = None if self._outliers.has_outliers else self._whitener
         _step_updater(self._updater, whitener, scale, has_gradient, step_rate)
+        if any(has_gradient) and self._has_post_hooks():
+            self._record_hook_writes()
         lookahead_steps = select_lookahead_steps(self._training, lookahead_steps)
         constrained_layout = self._stage.layout if self._updater.has_user_code else None
         self._lookahead.observe_step(self._gradient, any(has_gradient) * lookahead_steps, constrained_layout)
@@ -315,7 +313,7 @@ class FlatOptimizer:
         """Return the stage's and the head's float32 values at `find_vector_indices`, if `dump_weights` rounds them.
 
         Bfloat16 rounds a normalization gain of 1.003 to 1. It could also cross a step hook's bound, so a stage
-        with a hook has all of its values.
+        with a `BoundedLookahead` has all of its values.
         """
         return [item.get_exact_values().tobytes() for item in (self._lookahead, self._head_lookahead)]
 
@@ -329,6 +327,8 @@ class FlatOptimizer:
         for whitener in filter(None, (self._whitener, self._head_whitener)):
             state |= whitener.dump_state()
         state |= self._lookahead.dump_state() | self._head_lookahead.dump_state()
+        if self._has_seen_hook_writes is not None:
+            state[_HOOK_WRITES_NAME] = np.array(self._has_seen_hook_writes, np.uint8)
         state |= self._limiter.dump_state() | self._outliers.dump_state()
         if self._detector:
             state[_DIVERGENCE_NAME] = self._detector.dump_state().view(np.uint8)  # opaque; it may hold infinity
@@ -366,8 +366,27 @@ class FlatOptimizer:
     def _get_learning_rate(self, schedule_factor: float) -> float | None:
         return self._training.learning_rate * schedule_factor
 
-    def _has_step_hooks(self) -> bool:
+    def _has_post_hooks(self) -> bool:
         return False
+
+    def _has_hook_writes(self) -> bool:
+        return False
+
+    def _record_hook_writes(self) -> None:
+        """Passes are bounded from the first step whose post hooks write to the weights, until the job ends."""
+        self._has_seen_hook_writes = bool(self._has_seen_hook_writes) or self._has_hook_writes()
+        if self._has_seen_hook_writes != isinstance(self._lookahead, BoundedLookahead):
+            previous, self._lookahead = self._lookahead, self._create_stage_lookahead()
+            self._lookahead.copy_history(previous)
+
+    def _create_stage_lookahead(self) -> Lookahead:
+        if self._has_post_hooks() and self._has_seen_hook_writes is not False:
+            return BoundedLookahead(self._weights, _LOOKAHEAD_NAME, has_exact_values=self._is_exact)
+        return self._create_lookahead(self._weights, self._stage.layout, _LOOKAHEAD_NAME)
+
+    def _create_lookahead(self, weights: Array, layout: Layout, name: str) -> Lookahead:
+        exact_indices = layout.find_vector_indices() if self._is_exact else None
+        return Lookahead(weights, self._training.wire_dtype, name, exact_indices)
 
     def _write_weights(self, items: Array) -> None:
         size = len(self._weights)
@@ -561,9 +580,9 @@ def create_initial_averages(source: Tensors | None) -> Tensors:
     return {_AVERAGES_NAME: np.array([STATE_VERSION, *astuple(averages)])}
 
 
-def estimate_state_bytes(layout: Layout, head_size: int, *, has_step_hooks: bool = False) -> int:
+def estimate_state_bytes(layout: Layout, head_size: int, *, has_post_hooks: bool = False) -> int:
     """Return an upper bound of `dump_state` with AdamW. The copies that a head lacks cover its whitening."""
-    value_count = _STATE_COPIES_MAX * (layout.size + head_size) + has_step_hooks * _STEP_HOOK_COPIES * layout.size
+    value_count = _STATE_COPIES_MAX * (layout.size + head_size) + has_post_hooks * _POST_HOOK_COPIES * layout.size
     return 4 * value_count + estimate_whitening_bytes(layout) + (1 << 16)
 
 
@@ -578,7 +597,9 @@ def _step_updater(
     updater.apply_gradient(
         scale, has_gradient, rate, partial(whitener.whiten_gradient, is_squared=updater.has_user_code)
     )
-    if not updater.has_user_code:
+    if updater.has_user_code:
+        whitener.observe_change(has_gradient)
+    else:
         whitener.whiten_change(has_gradient)
 
 

@@ -65,6 +65,7 @@ class _WhitenedTensor:
         self.weights, self.arguments = weights, (values, sizes[0], *states)
         self.mean, self.sample_count = np.zeros(len(values) if ranks else 0, np.float32), np.zeros(1, np.float32)
         self.decay_sums = np.zeros(2)  # moving sums of -<G, weights> and <weights, weights>
+        self.alignment_sums = np.zeros((2, 2))  # of <x, weights> and |x| |weights|, for x = -G and for the change
         self.workspace_size = max(len(values), (max(sizes) + RANK_MAX) * sum(ranks.values()))
         self.functions = native if is_compiled_faster(len(values)) else whitening
         self.whiten_gradient, self.whiten_change = self.functions.whiten_gradient, self.functions.whiten_change
@@ -78,9 +79,19 @@ class _WhitenedTensor:
         weights: Array = self.weights * (gradient != 0)
         self.decay_sums *= 1 - 1 / DECAY_AVERAGE_STEPS
         self.decay_sums += -sum_products(gradient, weights), native.sum_squares(weights)
+        self.observe_alignment(is_change=False)
         product, square_sum = self.decay_sums.tolist()
-        weights *= square_sum and max(0.0, product) / square_sum
+        descent_cosine, change_cosine = (norm and value / norm for value, norm in self.alignment_sums.tolist())
+        # While the steps follow the gradient along the weights, its mean is no equilibrium with a decay.
+        share = 1 - max(0.0, change_cosine) / descent_cosine if descent_cosine > max(0.0, change_cosine) else 0.0
+        weights *= square_sum and share * max(0.0, product) / square_sum
         return weights
+
+    def observe_alignment(self, *, is_change: bool) -> None:
+        values, sums = cast(Array, self.arguments[0]), self.alignment_sums[int(is_change)]
+        norm_product = math.sqrt(native.sum_squares(values) * native.sum_squares(self.weights))
+        sums *= 1 - 1 / DECAY_AVERAGE_STEPS
+        sums += (1 if is_change else -1) * sum_products(values, self.weights), norm_product
 
 
 class Whitener:
@@ -151,6 +162,11 @@ class Whitener:
 
         call_each(whiten_tensor, self._list_indices(has_gradient), self._size)
 
+    def observe_change(self, has_gradient: Sequence[bool]) -> None:
+        """With `estimates_decay`, call this in place of `whiten_change`."""
+        for index in self._list_indices(has_gradient):
+            self._tensors[index].observe_alignment(is_change=True)
+
     def dump_state(self) -> Tensors:
         return self._get_arrays() | {f"{self._prefix}step_count": np.array([self._step_count])}
 
@@ -170,7 +186,8 @@ class Whitener:
         arrays: Tensors = {}
         for name, tensor in zip(self._names, self._tensors, strict=True):
             parts: Tensors = {"mean": tensor.mean, "sample_count": tensor.sample_count}
-            parts |= {"decay_sums": tensor.decay_sums} if self._estimates_decay else {}
+            if self._estimates_decay:
+                parts |= {"decay_sums": tensor.decay_sums, "alignment_sums": tensor.alignment_sums}
             parts |= {str(index): state for index, state in tensor.saved_axes.items()}
             arrays |= {f"{self._prefix}{name}/{key}": values for key, values in parts.items()}
         return arrays

@@ -1,7 +1,7 @@
 """Every private name of PyTorch that Kinetic uses. Check this module first when a release of PyTorch breaks a test."""
 
 import sys
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import torch
@@ -26,6 +26,19 @@ compute_norms = torch._foreach_norm
 def is_functional(operator: Any) -> bool:
     """Return whether an operator of `torch.ops` leaves its arguments unchanged."""
     return not operator._schema.is_mutable
+
+
+def is_scalar_conversion(operator: Any) -> bool:
+    """Return whether `operator` is the one behind `item` and `bool`."""
+    return operator is torch.ops.aten._local_scalar_dense.default
+
+
+def list_written_arguments(operator: Any, args: Sequence[Any], kwargs: Mapping[str, Any]) -> list[Any]:
+    return [
+        args[index] if index < len(args) else kwargs.get(argument.name)
+        for index, argument in enumerate(operator._schema.arguments)
+        if argument.alias_info and argument.alias_info.is_write
+    ]
 
 
 def is_batch_norm(layer: nn.Module) -> bool:

@@ -18,7 +18,7 @@ from kinetic.backends.pytorch.optimizers.schedulers import (
     select_schedulers,
 )
 from kinetic.backends.pytorch.pipeline import OptimizerFactory, Pipeline, SchedulerFactory
-from kinetic.backends.pytorch.torch_internals import list_step_hooks, tree_leaves
+from kinetic.backends.pytorch.torch_internals import get_step_post_hooks, list_step_hooks, tree_leaves
 from kinetic.errors import ConfigError
 from kinetic.learning.settings import TrainingSettings
 
@@ -94,11 +94,20 @@ def has_user_code(optimizer: torch.optim.Optimizer) -> bool:
 
 
 def has_attached_code(optimizer: torch.optim.Optimizer) -> bool:
-    """Return whether `optimizer` has a step hook, or a replacement of `step` other than that of a scheduler."""
+    return has_replaced_step(optimizer) or bool(list_step_hooks(optimizer))
+
+
+def has_code_after_step(optimizer: torch.optim.Optimizer) -> bool:
+    """Only such code can bound the weights that passes use. The step itself may undo a pre hook's constraint."""
+    return has_replaced_step(optimizer) or bool(get_step_post_hooks(optimizer))
+
+
+def has_replaced_step(optimizer: torch.optim.Optimizer) -> bool:
+    """The wrapper of a scheduler does not count."""
     step = vars(optimizer).get("step")
     while getattr(step, "__globals__", {}).get("__name__", "").startswith("torch."):
         step = getattr(step, "__wrapped__", None)
-    return step not in (None, inspect.unwrap(type(optimizer).step)) or bool(list_step_hooks(optimizer))
+    return step not in (None, inspect.unwrap(type(optimizer).step))
 
 
 def _create_adamw(parameters: Mapping[str, nn.Parameter], training: TrainingSettings) -> torch.optim.AdamW:

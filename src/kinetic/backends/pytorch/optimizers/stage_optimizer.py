@@ -8,7 +8,6 @@ from kinetic.backends.pytorch.buffers.saved_tensors import LeaderBuffers
 from kinetic.backends.pytorch.building.definition import StageDefinition
 from kinetic.backends.pytorch.losses.skipped_clips import SKIPPED_CLIPS_NAME, SkippedClips
 from kinetic.backends.pytorch.optimizers.averaging import WeightAverage, restore_trained_weights
-from kinetic.backends.pytorch.optimizers.factory import has_attached_code
 from kinetic.backends.pytorch.optimizers.outstanding import WaitingGradient, convert_mask, encode_mask, read_mask
 from kinetic.backends.pytorch.optimizers.state import count_saved_optimizers
 from kinetic.backends.pytorch.optimizers.state_layout import (
@@ -175,8 +174,11 @@ class PytorchOptimizer(FlatOptimizer):
             return self._updater.get_learning_rate(schedule_factor)
         return super()._get_learning_rate(schedule_factor) if self._upstream_rate is None else self._upstream_rate
 
-    def _has_step_hooks(self) -> bool:
-        return isinstance(self._updater, TorchUpdater) and any(map(has_attached_code, self._updater.optimizers))
+    def _has_post_hooks(self) -> bool:
+        return isinstance(self._updater, TorchUpdater) and self._updater.has_code_after_step
+
+    def _has_hook_writes(self) -> bool:
+        return isinstance(self._updater, TorchUpdater) and self._updater.has_hook_writes
 
     def _is_frozen(self) -> bool:
         """A stage under `no_grad` has nothing to learn from a true gradient."""

@@ -14,12 +14,15 @@ from kinetic.backends.pytorch.optimizers.factory import (
     OptimizerOptions,
     build_optimizers,
     has_attached_code,
+    has_code_after_step,
+    has_replaced_step,
     has_user_code,
 )
 from kinetic.backends.pytorch.optimizers.registered_state import SharedObjects, dump_objects, load_objects
 from kinetic.backends.pytorch.optimizers.schedule_snapshots import dump_snapshots, load_snapshots
 from kinetic.backends.pytorch.optimizers.schedulers import compute_schedule_checksum
 from kinetic.backends.pytorch.optimizers.state import OptimizerState, count_saved_optimizers
+from kinetic.backends.pytorch.optimizers.weight_writes import WeightWriteDetector
 from kinetic.backends.pytorch.passes.seeding import CPU, derive_seed, seed_generators
 from kinetic.backends.pytorch.torch_internals import get_step_pre_hooks, list_step_hooks
 from kinetic.data.factory.seeding import find_generators
@@ -83,6 +86,14 @@ class TorchUpdater:
         roots = [[item.step, *list_step_hooks(item)] for item in self.optimizers] if self.has_user_code else []
         self._generators = find_generators({"step": roots})
         self.is_awaiting_generators = False
+        self._write_detector = WeightWriteDetector(weights, list(parameters.values()))
+        self._write_detector.has_write = any(map(has_replaced_step, self.optimizers))  # It includes the step's writes.
+        self.has_code_after_step = any(map(has_code_after_step, self.optimizers))
+
+    @property
+    def has_hook_writes(self) -> bool:
+        """Whether the code after any step of this object may have constrained the weights."""
+        return self._write_detector.has_write
 
     def advance_schedulers(self, progress: float) -> None:
         """`progress` is the applied fraction of the job. A step that closed without all its batches counts in full."""
@@ -134,7 +145,8 @@ class TorchUpdater:
                     hooks[__name__] = partial(self._transform_gradients, [transform])
                 elif transform:
                     self._transform_gradients([transform], owner.optimizer)
-                owner.step_optimizer(rate)
+                with self._write_detector.observe_hooks(owner.optimizer):
+                    owner.step_optimizer(rate)
                 hooks.pop(__name__, None)
 
     def _transform_gradients(self, transforms: list[GradientTransform], optimizer: Optimizer, *_: object) -> None:

@@ -302,18 +302,20 @@ class ModelValidator:
             trainable = select_trainable(module, names[stage])
             layout = create_layout(trainable)
             optimizer_names = ["built-in AdamW"] if layout.size else signatures[stage].optimizers
+            has_post_hooks = False
             if create_updater := builder.get_updater_factory(options, trainable):
                 with report_user_errors(f"Pipeline.create_optimizer or create_scheduler, for stage {stage},"):
                     updater = check_updater(create_updater, trainable, get_unsplit_model(pipeline))
                 optimizer_names = [type(item).__name__ for item in updater.optimizers]
                 signatures[stage] = replace(signatures[stage], is_scale_invariant=updater.is_scale_invariant)
                 has_hooks |= any(map(has_attached_code, updater.optimizers))
+                has_post_hooks = updater.has_code_after_step
             signatures[stage] = replace(signatures[stage], optimizers=optimizer_names)
             tensor_bytes = sum(tensor.nbytes for tensor in module.state_dict().values())
             tensor_bytes += 4 * layout.size * bool(pipeline.average_decay)
             counts.append(layout.size + head_size)
             state_bytes = max(
-                state_bytes, tensor_bytes + estimate_state_bytes(layout, head_size, has_step_hooks=has_hooks)
+                state_bytes, tensor_bytes + estimate_state_bytes(layout, head_size, has_post_hooks=has_post_hooks)
             )
         builder.signatures = signatures
         builder.profile = replace(
