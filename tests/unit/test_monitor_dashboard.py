@@ -108,15 +108,15 @@ def test_page_follows_the_run_and_shows_markup_as_text(run, url, page):
     assert all(request.startswith(url) for request in requests)
 
 
-def test_page_shows_a_new_run_that_replaces_the_run_directory(run, url, page, tmp_path):
+def test_page_shows_a_new_run_that_replaces_the_run_directory(run, url, page):
     """Bug 882."""
     page.goto(url)
     page.wait_for_selector("#heat-map button[data-stage='3']")
     shutil.rmtree(run.directory)
     page.wait_for_selector("#error:has-text('out of date')")
-    with SyntheticRun(tmp_path / "other", stage_count=6, run_id="other", failure_timeout_seconds=3600) as other:
-        other.directory.rename(run.directory)  # The page must not read it before every stage has a record.
+    with SyntheticRun(run.directory, stage_count=6, run_id="other", failure_timeout_seconds=3600):
         page.wait_for_selector("#heat-map button[data-stage='5']")
+        page.wait_for_selector("#heat-map [data-stage='5'][data-state=running]")  # Its record is written last.
         assert page.inner_text("#state") == "running" and not page.is_visible("#error")
         assert "No status" not in page.inner_text("#events")
 
@@ -472,3 +472,27 @@ def test_events_during_a_gap_in_the_sampling_come_from_the_log_once(run, monkeyp
             clock.seconds += seconds
             sampler._update_snapshot(opened_runs)
     assert [entry.message for entry in sampler.snapshot.events] == messages
+
+
+@pytest.mark.parametrize("logged_read_index", [0, 20])
+def test_pause_that_ends_in_a_gap_in_the_sampling_is_listed_once(run, monkeypatch, logged_read_index):
+    """Bug 1384. The log's writer confirms the end of a pause after 30 reads, in the gap or after it."""
+    clock = SimpleNamespace(seconds=START_TIME - 10, time=lambda: clock.seconds)
+    for module in (dashboard, log):
+        monkeypatch.setattr(module, "time", clock)
+    with Run(run.directory) as client, ExitStack() as opened_runs:
+        sampler = dashboard.Sampler(client, run.directory)
+        run.change_commit_record(0, step=190)
+        for _ in range(3):
+            clock.seconds += 1
+            sampler._update_snapshot(opened_runs)
+        run.change_commit_record(0, step=100)
+        append_entries(run.directory / LOG_NAME, [create_logged_entry(0, "training")])
+        for index, seconds in enumerate([60, *[1] * 40]):
+            if index == logged_read_index:
+                end = create_logged_entry(1, "transition", message="Stage 0 running")
+                append_entries(run.directory / LOG_NAME, [end])
+            clock.seconds += seconds
+            sampler._update_snapshot(opened_runs)
+    ends = [entry.time for entry in sampler.snapshot.events if entry.message == "Stage 0 running"]
+    assert ends == [end.time]

@@ -12,7 +12,7 @@ from kinetic.job.run import Run
 from kinetic.monitor.outputs import log
 from kinetic.monitor.outputs.progress import describe_progress
 from kinetic.monitor.outputs.reasons import list_reasons
-from kinetic.monitor.outputs.transitions import TransitionDetector, is_detectable
+from kinetic.monitor.outputs.transitions import TransitionDetector, find_unlogged_death, is_detectable
 from kinetic.monitor.status import observer
 from kinetic.protocol.records import CONTROL_KEY, LOADING_REASON, Control
 from tests.monitor_support import SyntheticRun
@@ -272,3 +272,32 @@ def test_end_of_a_pause_is_dated_by_its_first_read(run, watcher, monkeypatch):
     ended_at = watcher.seconds + 1
     watcher.read_events(40)
     assert [entry.time for entry in watcher.entries if entry.message == "Stage 0 running"] == [ended_at]
+
+
+def test_end_of_an_outage_of_the_whole_run_is_not_dated_by_its_start(run, watcher, monkeypatch):
+    """Bug 1382. The run is dead between the stage's failure and its recovery."""
+    monkeypatch.setattr(log, "time", SimpleNamespace(time=lambda: watcher.seconds))
+    run.change_commit_record(1, pause_reason="too few disks")
+    assert watcher.read_events(3) == ["Stage 1 paused: too few disks"]
+    with mock.patch.object(observer, "is_directory_locked", return_value=False):
+        watcher.read_events(20)
+    run.change_commit_record(1, pause_reason=None)
+    ended_at = watcher.seconds + 1
+    watcher.read_events(3)
+    assert [entry.time for entry in watcher.entries if entry.message == "Stage 1 running"] == [ended_at]
+
+
+@pytest.mark.parametrize(
+    ("messages", "is_dead"),
+    [
+        ([], False),
+        (["Disk use is at most 1GiB"], True),
+        (["Run stalled: stage 0 is paused", "Stage 0 running"], True),
+        (["Run stalled: stage 0 is paused", "Run stopped", "Checkpoint requested"], False),
+    ],
+)
+def test_death_is_found_in_a_log_without_the_start_of_the_run(watcher, messages, is_dead):
+    """Bug 1383. A run that is stalled at the end of its start logs no `Run started`."""
+    watcher.read_events()
+    entries = [log.create_entry(watcher.status, "transition", message=message) for message in messages]
+    assert bool(find_unlogged_death(entries)) == is_dead

@@ -69,7 +69,8 @@ def test_staleness_pause_names_the_limit_and_the_stage_that_is_cut_off(run):
     run.change_replicas(1, downstream_silence_seconds=20.0)
     run.change_replicas(2, downstream_silence_seconds=20.0)
     status = read_status(run)
-    assert [stage.state for stage in status.stages] == ["paused", "paused", "unresponsive", "waiting"]
+    assert [stage.state for stage in status.stages] == ["paused", "paused", "unresponsive", "running"]
+    assert [stage.is_awaiting_input for stage in status.stages] == [False, False, False, True]
     first = status.stages[0]
     assert (first.limit, first.staleness_steps, first.stage_at_fault) == ("limits.max_staleness_steps", 100, 2)
     assert first.reason == "staleness is 100 steps, max_staleness_steps=100; stage 2 does not answer"
@@ -440,15 +441,29 @@ def test_backlog_counts_against_a_stage_with_a_standby_only_if_it_is_the_lenders
 
 
 def test_stages_without_input_name_the_stage_that_is_cut_off(run):
-    """Bug 1066."""
+    """Bugs 1066 and 1380. `state` and `limit` keep the values that release 0.4.0 documents."""
     run.change_replicas(0, pause="buffer", buffer_bytes=BUFFER_BYTES)
     run.change_replicas(1, downstream_silence_seconds=20.0)
     status = read_status(run)
-    assert [stage.state for stage in status.stages] == ["paused", "waiting", "unresponsive", "waiting"]
-    assert (status.stages[1].limit, status.stages[1].stage_at_fault) == ("input", 2)
-    assert "Stages 1, 3 waiting: no input arrives; stage 2 does not answer" in render_text(status, 120)
+    assert [stage.is_awaiting_input for stage in status.stages] == [False, True, False, True]
+    stage, text = status.stages[1], render_text(status, 120)
+    assert (stage.state, stage.limit, stage.stage_at_fault) == ("running", None, 2)
+    assert [line.split()[1] for line in text.splitlines()[-4:]] == ["paused", "waiting", "unresponsive", "waiting"]
+    assert "Stages 1, 3 waiting: no input arrives; stage 2 does not answer" in text
+    assert text.count("no input arrives") == 1
     run.change_replicas(3, inbox_batches=1)
-    assert read_status(run).stages[3].state == "running"
+    stage = read_status(run).stages[3]
+    assert (stage.state, stage.is_awaiting_input, stage.reason) == ("running", False, None)
+
+
+@pytest.mark.parametrize(("utilization", "expected_stage"), [(0.3, 0), (0.9, 2)])
+def test_stage_with_a_standby_does_not_hide_a_far_busier_stage(run, utilization, expected_stage):
+    """Bug 1381. Stage 2 lends no standby."""
+    for stage in range(4):
+        load = ProcessLoad(utilization=utilization if stage == 2 else 0.2)
+        run.change_replicas(stage, load=load, pass_share=load.utilization)
+    run.activate_standby(3, 0)
+    assert read_status(run).bottleneck_stage == expected_stage
 
 
 def test_standbys_do_not_count_as_replicas_that_are_up(run):

@@ -103,7 +103,7 @@ class Sampler:
         self._routine_events: deque[Entry] = deque(maxlen=_EVENT_COUNT_MAX)  # apart, so that they displace no other
         self._requested: deque[CheckpointSummary] = deque(maxlen=_EVENT_COUNT_MAX)
         self._add_entries(self._reader.read_new_entries() if self._reader else [])
-        self._sampled_at, self._reads_since_gap = time.time(), math.inf
+        self._sampled_at, self._reads_since_gap, self._gap_ended_at = time.time(), math.inf, -math.inf
         return self._create_snapshot()
 
     def _update_snapshot(self, opened_runs: ExitStack) -> None:
@@ -158,13 +158,15 @@ class Sampler:
         previous_at, self._sampled_at = self._sampled_at, time.time()  # the monotonic clock stops in a system suspend
         self._reads_since_gap += 1
         if self._sampled_at - previous_at > _GAP_SECONDS and any(entry.type == "training" for entry in logged):
-            self._reads_since_gap = 0
+            self._reads_since_gap, self._gap_ended_at = 0, round(self._sampled_at, 3)  # rounded like `Entry.time`
         if self._reads_since_gap < _DETECTOR_DELAY_READ_COUNT and status.state != "dead":  # which no writer can log
             detected = []
+        if self._reads_since_gap >= _DETECTOR_DELAY_READ_COUNT:  # The end of a pause takes far longer to confirm.
+            detected = [entry for entry in detected if entry.time > self._gap_ended_at]
         if self._reads_since_gap > 0:
             logged = [entry for entry in logged if entry.type != "training"]
         if self._reads_since_gap >= _LOG_DELAY_READ_COUNT:
-            logged = [entry for entry in logged if not is_detectable(entry)]
+            logged = [entry for entry in logged if not is_detectable(entry) or entry.time <= self._gap_ended_at]
         return logged + detected
 
     def _list_checkpoints(self, log_directory: Path) -> list[CheckpointSummary]:

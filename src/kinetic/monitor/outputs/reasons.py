@@ -4,6 +4,8 @@ import re
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import groupby
 
+from msgspec.structs import replace
+
 from kinetic.monitor.status.schema import ReplicaStatus, RunStatus, StageStatus
 
 NAMED_REPLICA_COUNT_MAX = 3
@@ -44,7 +46,11 @@ def name_replica(replica: ReplicaStatus) -> str:
 
 def list_reasons(status: RunStatus) -> list[tuple[str, str]]:
     """Return a state and a line for each thing that holds the run back. Causes come before their effects."""
-    stages = [stage for stage in status.stages if not awaits_handover(status, stage)]
+    stages = [
+        replace(stage, state="waiting") if stage.is_awaiting_input else stage
+        for stage in status.stages
+        if not awaits_handover(status, stage)
+    ]
     groups = sorted(describe_stages(stages), key=lambda group: group[1].stage_at_fault != group[1].stage)
     reasons = [
         (str(stage.state), describe_state(name, stage))

@@ -152,7 +152,7 @@ def _create_table(status: RunStatus, stages: Sequence[StageStatus]) -> Table:
     for name in _COLUMNS:
         table.add_column(name, justify="left" if name == "state" else "right", no_wrap=True)
     for stage in stages:
-        state: str = stage.state
+        state: str = "waiting" if stage.is_awaiting_input else stage.state
         if stage.is_handing_over:
             state = "handover"
         elif state in ("running", "waiting") and stage.is_lagging:

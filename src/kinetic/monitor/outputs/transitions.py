@@ -46,10 +46,11 @@ def find_unlogged_death(entries: Sequence[Entry]) -> Entry | None:
     for entry in reversed(entries):
         message = entry.message or ""
         if re.match(r"Run (complete|stopped|failed|dead)|the job failed at ", message):
-            break
+            return None
         if re.match(r"Run (started|resumed)", message):
-            return replace(entries[-1], type="transition", metrics={}, message=f"Run dead: {LAUNCHER_EXIT_REASON}")
-    return None
+            break
+    death = f"Run dead: {LAUNCHER_EXIT_REASON}"
+    return replace(entries[-1], type="transition", metrics={}, message=death) if entries else None
 
 
 def is_detectable(entry: Entry) -> bool:
@@ -97,16 +98,17 @@ class TransitionDetector:
         self._absence_counts: dict[str, int] = {}  # successive reads without the worker
 
     def detect_transitions(self, status: RunStatus) -> list[Entry]:
-        # Waiting for the window or for a handover is part of healthy running.
+        # Waiting for the window, for input or for a handover is no fault of the stage.
         stages = [
             replace(stage, state="running", reason=None, limit=None, stage_at_fault=None)
-            if stage.state == "waiting" or awaits_handover(status, stage)
+            if stage.state == "waiting" or stage.is_awaiting_input or awaits_handover(status, stage)
             else stage
             for stage in status.stages
         ]
         status = replace(status, stages=stages)
         previous, self._previous = self._previous, status
         replica_messages = self._describe_replica_changes(status)
+        self._count_reads(previous, status)
         if previous is None:
             return []
         entries: list[Entry] = []
@@ -115,7 +117,7 @@ class TransitionDetector:
             messages.append(describe_resume(status))
             self._reported.clear()
         elif status.is_training and previous.is_training:
-            entries += self._detect_state_changes(previous, status)
+            entries += self._detect_state_changes(status)
             messages += [*replica_messages, *self._describe_changes(previous, status), *self._describe_stall(status)]
         elif status.state != previous.state:
             verb = "started" if status.state == "running" else status.state
@@ -140,14 +142,19 @@ class TransitionDetector:
             self._has_reported_stall = False
             yield "Run advances again"
 
-    def _detect_state_changes(self, previous: RunStatus, status: RunStatus) -> Iterator[Entry]:
+    def _count_reads(self, previous: RunStatus | None, status: RunStatus) -> None:
+        current = create_entry(status, "transition")
+        for stage in status.stages:
+            if previous and previous.is_training and stage.state == previous.stages[stage.stage].state:
+                self._read_counts[stage.stage] += 1
+            else:
+                self._read_counts[stage.stage], self._state_starts[stage.stage] = 1, current
+
+    def _detect_state_changes(self, status: RunStatus) -> Iterator[Entry]:
         """An entry is dated by the first read of the new state, and not by the read that confirms it."""
-        current, changed = create_entry(status, "transition"), []
-        for stage, old in zip(status.stages, previous.stages, strict=True):
-            read_count = self._read_counts.get(stage.stage, 1) + 1 if stage.state == old.state else 1
-            self._read_counts[stage.stage] = read_count
-            if read_count == 1 or stage.stage not in self._state_starts:
-                self._state_starts[stage.stage] = current
+        changed = []
+        for stage in status.stages:
+            read_count = self._read_counts[stage.stage]
             reported = self._reported.get(stage.stage, StageStatus(stage=stage.stage, state="running"))
             read_count_min = _PUSHBACK_END_READ_COUNT if reported.limit and stage.state == "running" else 2
             if stage.state not in ("starting", reported.state) and read_count >= read_count_min:

@@ -15,7 +15,7 @@ LAUNCHER_EXIT_REASON = "the launcher has exited without stopping the run"
 _STALENESS_LIMIT = "limits.max_staleness_steps"
 _BUFFER_LIMIT = "limits.buffer_bytes"
 _BUSIEST_PREDICATE = "is the busiest"
-_WINDOW_LIMIT, _LEAD_LIMIT, _FEEDBACK_LIMIT, _INPUT_LIMIT = "window", "lead", "feedback", "input"
+_WINDOW_LIMIT, _LEAD_LIMIT, _FEEDBACK_LIMIT = "window", "lead", "feedback"
 _UNSAVED_LIMIT = "limits.max_unsaved_steps"
 # Two of the leader's reasons for a pause are no fault.
 _UNSAVED_REASON_PREFIX = "max_unsaved_steps="
@@ -27,6 +27,7 @@ _IDLE_NOTICE_SECONDS = 5.0
 _STALL_FACTOR = 4  # a run is stalled after this many times the longest time that a healthy step could take
 _UTILIZATION_WEIGHT, _UTILIZATION_MARGIN = 0.1, 0.15
 _BACKLOG_MARGIN = 2.0  # by which another backlog must take longer than the bottleneck's to replace it
+_LENDER_UTILIZATION_RATIO = 2.0  # a stage that is this much busier than a borrower's workers is itself the bottleneck
 _WAITING_SECONDS = 5.0  # a stage that works off a backlog also waits briefly for the window
 
 
@@ -216,7 +217,9 @@ def _find_borrower(
     for stage in stages:
         standbys = [item for item in stage.replicas if item.lent_by_stage is not None]
         is_named_lender = any(item.lent_by_stage == named.stage for item in standbys)
-        if is_named_lender or (standbys and bottleneck.predicate == _BUSIEST_PREDICATE):
+        utilization = max((item.utilization for item in stage.replicas), default=0.0)
+        is_comparable = stage.missing_replica_count or named.utilization <= _LENDER_UTILIZATION_RATIO * utilization
+        if is_named_lender or (standbys and bottleneck.predicate == _BUSIEST_PREDICATE and is_comparable):
             share = sum(item.batch_share or 0.0 for item in standbys)
             ranks[stage.stage] = stage.missing_replica_count, stage.stage == previous_stage, is_named_lender, share
     if not ranks:
@@ -227,12 +230,12 @@ def _find_borrower(
 
 
 def _find_missing_input(plan: Plan, stages: Sequence[StageStatus], previous: StageStatus, stage: StageStatus) -> None:
-    """Set the state of a stage that has no work because a blocked stage holds up `previous`."""
+    """Set the reason of a stage that has no work because a blocked stage holds up `previous`."""
     cause = stages[previous.stage_at_fault] if previous.stage_at_fault is not None else None
     is_idle = not any(replica.inbox_batches or replica.running_seconds for replica in stage.replicas)
     has_work = stage.saved_microbatches < plan.microbatch_count
     if cause and is_blocked(cause) and stage.state == "running" and is_idle and has_work:
-        stage.state, stage.limit, stage.stage_at_fault = "waiting", _INPUT_LIMIT, cause.stage
+        stage.is_awaiting_input, stage.stage_at_fault = True, cause.stage
         stage.reason = f"no input arrives; stage {cause.stage} {_find_bottleneck([cause], {}, None).predicate}"
 
 

@@ -82,7 +82,8 @@ const createRow = (tag, values, attributes = {}) =>
 
 const explainLabel = (label) => (label in GLOSSARY ? { title: GLOSSARY[label] } : {});
 const isWorking = (stage) => ["running", "waiting"].includes(stage.state);
-const getDisplayState = (stage) => (stage.is_handing_over ? "handover" : stage.is_lagging && isWorking(stage) ? "lagging" : stage.state);
+const getDisplayState = (stage) =>
+  stage.is_handing_over ? "handover" : stage.is_lagging && isWorking(stage) ? "lagging" : stage.is_awaiting_input ? "waiting" : stage.state;
 // A new leader lists its followers only after they have joined.
 const countMissingReplicas = (status) =>
   status.stages.reduce((sum, stage) => sum + (stage.is_handing_over ? 0 : stage.missing_replica_count), 0);
