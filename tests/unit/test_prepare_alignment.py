@@ -178,6 +178,55 @@ def test_stream_that_is_cut_between_frames_is_invalid_with_an_end_or_a_duration(
         read_samples(Clip("row", path, end=30), 48000)
 
 
+@pytest.mark.parametrize("suffix", ["aac", "mp3"])
+def test_complete_stream_is_valid_with_a_duration_that_was_estimated_from_its_bit_rate(tmp_path, suffix):
+    """Bug 1421."""
+    samples, path = generate_tones(10, 44100) * (np.arange(441_000) >= 44100), tmp_path / f"a.{suffix}"
+    if suffix == "aac":
+        with av.open(str(path), "w") as container:
+            stream = container.add_stream("aac", rate=44100, layout="mono")
+            (frame := av.AudioFrame.from_ndarray(samples[None], format="flt", layout="mono")).rate = 44100
+            container.mux([*stream.encode(frame), *stream.encode(None)])
+        with av.open(path) as container:
+            seconds = container.duration / av.time_base
+    else:
+        soundfile.write(path, samples, 44100, bitrate_mode="VARIABLE", compression_level=0)
+        data = path.read_bytes()
+        path.write_bytes(data[data.index(b"\xff\xfb", data.index(b"Xing") + 120) :])
+        seconds = soundfile.info(path).duration
+    assert seconds > 15 and len(read_samples(Clip("row", path, stated_seconds=seconds), 44100)) >= len(samples)
+    with av.open(path) as container:
+        offset = next(packet.pos for packet in container.demux() if packet.pos > container.size * 2 // 3)
+    path.write_bytes(path.read_bytes()[:offset])
+    with pytest.raises(InvalidClipError, match="its row's duration"):
+        read_samples(Clip("row", path, stated_seconds=seconds), 44100)
+
+
+@pytest.mark.parametrize(("suffix", "codec", "packet_bytes"), RAW_STREAMS)
+def test_stream_that_is_cut_between_frames_gives_the_samples_of_a_plain_decoder(tmp_path, suffix, codec, packet_bytes):
+    write_recording(path := tmp_path / f"a.{suffix}", codec, 48000)
+    if suffix == "mp3":
+        remove_xing_header(path)
+    path.write_bytes(path.read_bytes()[: 500 * packet_bytes])
+    with av.open(path) as container:
+        frames = [frame.to_ndarray()[0] for frame in container.decode(audio=0)]
+    expected = np.concatenate(frames) / (32768 if frames[0].dtype.kind == "i" else 1)
+    np.testing.assert_allclose(read_samples(Clip("row", path), 48000), expected, atol=1e-3)
+
+
+@pytest.mark.parametrize(("suffix", "codec", "packet_bytes"), [item for item in STREAMS if item[1] == "mp2"])
+def test_cut_container_gives_its_samples_only_up_to_the_cut(tmp_path, suffix, codec, packet_bytes):
+    write_recording(path := tmp_path / f"a.{suffix}", codec, 48000)
+    path.write_bytes(path.read_bytes()[: 500 * packet_bytes])
+    with av.open(path) as container:
+        frames = [frame.to_ndarray()[0] for frame in container.decode(audio=0)]
+    expected = np.concatenate(frames) / (32768 if frames[0].dtype.kind == "i" else 1)
+    count = len(expected) - 4800
+    np.testing.assert_allclose(read_samples(Clip("row", path, end=count / 48000), 48000), expected[:count], atol=1e-3)
+    with pytest.raises(InvalidClipError):
+        read_samples(Clip("row", path, end=len(expected) / 48000 + 5), 48000)
+
+
 def test_ogg_without_an_end_flag_is_invalid_with_a_longer_duration(tmp_path):
     write_recording(path := tmp_path / "a.opus", "libopus", 48000)
     assert len(read_samples(Clip("row", path, stated_seconds=40), 48000))  # The flag shows that it is complete.

@@ -57,6 +57,7 @@ _TIMESTAMPED_DEMUXERS = ("flac", "flv", "matroska", "mov", "mpeg", "mpegts", "og
 _COUNTED_DEMUXERS = ("aac", "ac3", "eac3", "mp3")
 # A manifest's duration may be rounded up to a whole second. One above this ratio has another unit, such as frames.
 _STATED_EXCESS_SECONDS_MAX, _STATED_RATIO_MAX = 1.2, 20
+_ESTIMATE_TOLERANCE = 0.02  # relative; the frames of one bit rate differ by a padding byte
 _GAP_SECONDS_MAX = 0.15
 _DELAY_SECONDS_MIN = 0.01
 # libsndfile and sox put the first G.721 sample of a byte in its low bits, and FFmpeg expects it in the high bits.
@@ -492,7 +493,7 @@ def _reject_missing_samples(clip: Clip, container: InputContainer, decoded_secon
             clip, f"is truncated: {decoded_seconds:.3f} s of {declared_seconds:.3f} s could be decoded"
         )
     is_short = decoded_seconds + _STATED_EXCESS_SECONDS_MAX < clip.stated_seconds < _STATED_RATIO_MAX * decoded_seconds
-    if is_short and _has_unmarked_end(clip, container):
+    if is_short and _has_unmarked_end(clip, container) and not _is_estimated_duration(clip):
         raise create_clip_error(
             clip, f"is truncated: it has {decoded_seconds:.3f} s, but its row's duration is {clip.stated_seconds:g} s"
         )
@@ -504,3 +505,21 @@ def _has_unmarked_end(clip: Clip, container: InputContainer) -> bool:
         if (demuxer := _get_demuxer(container)) == "mp3":
             return not read_mp3_size(file)
         return not has_ogg_end_flag(file) if demuxer == "ogg" else demuxer in (*_COUNTED_DEMUXERS, "mpeg", "mpegts")
+
+
+def _is_estimated_duration(clip: Clip) -> bool:
+    """Return whether a tool would estimate `clip.stated_seconds` from the size of the file as it is now.
+
+    FFmpeg divides it by the bit rate of the first frames, and libsndfile by that of the first one. After leading
+    silence in a stream with a variable bit rate, either result is far too long.
+    """
+    with _open_audio(clip) as container:
+        estimates, packet = [(container.duration or 0) / av.time_base], next(container.demux(audio=0))
+        if _get_demuxer(container) in _COUNTED_DEMUXERS and packet.size and packet.duration and packet.time_base:
+            estimates.append(
+                ((container.size or 0) - (packet.pos or 0)) / packet.size * float(packet.duration * packet.time_base)
+            )
+    return any(
+        math.isclose(clip.stated_seconds, item, rel_tol=_ESTIMATE_TOLERANCE, abs_tol=_STATED_EXCESS_SECONDS_MAX)
+        for item in estimates
+    )
