@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 import torch
 from torch import nn
-from torch.optim import lr_scheduler
+from torch.optim import lr_scheduler, swa_utils
 
 from kinetic.backends.pytorch.building.parameters import create_layout
 from kinetic.backends.pytorch.optimizers.factory import OptimizerOptions
@@ -61,6 +61,7 @@ SCHEDULERS = {
     "function": lambda optimizer, value: lr_scheduler.LambdaLR(optimizer, lambda step: 1 / math.sqrt(value + step)),
     "product": lambda optimizer, value: lr_scheduler.MultiplicativeLR(optimizer, lambda step: 1 - (step == value) / 2),
     "one cycle": lambda optimizer, value: lr_scheduler.OneCycleLR(optimizer, 0.1, STEP_COUNT, pct_start=value / 10),
+    "averaging": lambda optimizer, value: swa_utils.SWALR(optimizer, value / 1000, 5000),  # bug 1422
     "nested": lambda optimizer, value: lr_scheduler.SequentialLR(
         optimizer, [lr_scheduler.LinearLR(optimizer), lr_scheduler.ExponentialLR(optimizer, 1 - value / 1e4)], [5]
     ),

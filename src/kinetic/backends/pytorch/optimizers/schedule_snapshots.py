@@ -50,8 +50,10 @@ class ScheduleRecorder:
             items = tree_leaves(vars(member))
             self._members += [item for item in items if isinstance(item, LRScheduler) and item not in self._members]
         self._code, self._digest = self._describe_code(), ""
-        if self._code and _is_plain(rates := self._list_rates()):
-            text = repr([torch.__version__, self._code, rates, self._list_attributes()])
+        if self._code and _is_plain(self._list_rates()):
+            # A scheduler may keep its settings in the groups, as `SWALR` does.
+            groups = [{key: item for key, item in group.items() if _is_plain(item)} for group in optimizer.param_groups]
+            text = repr([torch.__version__, self._code, groups, self._list_attributes()])
             self._digest = hashlib.sha256(text.encode()).hexdigest()
 
     def create_snapshot(self, step: int) -> ScheduleSnapshot | None:
