@@ -263,3 +263,15 @@ A model that wrote none of them reviewed the tests that the fixes of bugs 48, 35
 | A custom optimizer's term (1063) | As strict: the same class, data and 3%. |
 | A constant in the loss (1064) | Stricter: equal limits instead of a ratio of 1.5. |
 | `run_training` in `cluster/test_constant_predictions.py` | As strict. No earlier caller passes either of the two settings that can now be overridden. |
+
+A model that wrote none of them reviewed the test lines that the fixes of bugs 241, 78, 298, 345, 1065, 162, 1110, 34 and 448 changed or removed.
+
+| Test | Verdict |
+|---|---|
+| `test_pytorch_buffers.py` | Stricter. Two `xfail` tests pass with the same assertions. |
+| `test_contract_optimizers.py` | Stricter. Late counters that were expected to restart are now refused, in every kind of hook. |
+| `test_contract_models.py` | As strict. The stopped programs run without the checks of counters at start, so the periodic probes must still find them. |
+| `known_bugs/test_unsaved_state.py`, `test_restore_limits.py`, `test_permanent_hang.py` | As strict. Four `xfail` tests have narrower programs, and a passing test covers the kind of program that each had. The fifth has only another reason. |
+| `known_bugs/test_scheduler_replay.py` | **Weaker:** it no longer checked the rate. It now compares the rates with a whole replay. |
+| `test_prepare_alignment.py` | Stricter for cuts between packets, but **weaker** for samples: nothing compared those of a cut stream with a plain decoder's. Two tests do so again for all seven streams, with an end for the containers, and refuse a later end. |
+| `test_pytorch_garbage.py` | Its bound now holds after every pass, but it was **weaker** in setting the interval between reads to 0. It now keeps that interval, with a simulated clock. |

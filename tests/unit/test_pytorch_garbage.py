@@ -69,7 +69,8 @@ def test_a_new_term_frees_the_optimizer_of_the_previous_one():
 def test_cycles_that_outlive_a_pass_are_freed_as_soon_as_memory_grows(monkeypatch):
     collector, cycles = garbage.GarbageCollector(), WeakSet()
     monkeypatch.setattr(garbage, "_read_resident_bytes", lambda: len(cycles) << 30)
-    monkeypatch.setattr(garbage, "_READ_INTERVAL_SECONDS", 0)
+    times = (0.025 * index for index in range(100))  # All passes end within the shortest interval of 1 s.
+    monkeypatch.setattr(garbage, "time", SimpleNamespace(monotonic=times.__next__, thread_time=float))
     for _ in range(20):
         cycles.add(_newest := Cycle())
         collector.collect_cycles()
