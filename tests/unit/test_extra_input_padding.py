@@ -1,4 +1,4 @@
-"""Without a collate function, each extra input gets the padding that the model ignores (bugs 1060, 1069 and 1220)."""
+"""Without a collate function, each extra input gets the padding that the model ignores (bugs 1060 to 1423)."""
 
 from functools import partial
 
@@ -73,6 +73,30 @@ def compute_binary_loss(select_frames, count_labels, outputs, batch):
     return losses[select_frames(batch)].sum(), count_labels(labels)
 
 
+def smooth_frames(values):
+    return functional.avg_pool1d(values.mT, 3, 1, 1).mT
+
+
+def attend_neighbors(_, values, mask):
+    times = torch.arange(mask.shape[1])
+    return (values @ values.mT / 8).masked_fill(((times - times[:, None]).abs() > 1) | mask[:, None], -1e4).softmax(
+        -1
+    ) @ values
+
+
+def replace_frames(encoder, values, mask):
+    return smooth_frames(torch.where(mask[..., None].bool(), encoder.table.weight[0], values))
+
+
+def compute_hinge_loss(outputs, batch):
+    """The offset is that of a trained model, whose outputs in the padding are beyond the margin."""
+    return (1 - (2 * batch["extra"].float() - 1) * (outputs[..., 0] + 4)).relu().sum(), len(outputs)
+
+
+def create_spans(time):
+    return torch.arange(time) % 4 == 2
+
+
 def add_mean_pitch(_, values, pitch):
     return values + 4 * pitch.mean(1)[:, None, None]
 
@@ -143,6 +167,29 @@ PROGRAMS = {
         None,
         -100,
     ),
+    # bug 1420
+    "mask_of_spec_augment": (create_spans, replace_frames, None, False),
+    "integer_mask_of_spec_augment": (lambda time: create_spans(time).long(), replace_frames, None, 0),
+    "integers_before_a_relu": (
+        create_classes,
+        lambda encoder, values, pitch: smooth_frames((values / 8 + pitch[..., None]).relu() + 1),
+        None,
+        0,
+    ),
+    "mask_of_local_attention": (create_false, attend_neighbors, None, True),
+    "mask_of_a_maximum": (
+        create_false,
+        lambda _, values, mask: values + values.masked_fill(mask[..., None], -1e4).amax(1, True),
+        None,
+        True,
+    ),
+    "mask_before_a_recurrence": (
+        create_false,
+        lambda _, values, mask: (values.masked_fill(mask[..., None], 0) + 1).flip(1).cumsum(1).flip(1),
+        None,
+        True,
+    ),
+    "targets_of_a_hinge_loss": (create_spans, pass_frames, compute_hinge_loss, False),
     "values_that_saturate_the_loss": (torch.ones, add_mean_pitch, partial(compute_selected_loss, lambda x: x > 0), 0),
     "additive_mask": (torch.zeros, attend_frames, None, -10_000),
     "additive_mask_of_a_pooled_model": (torch.zeros, pool_frames, None, -10_000),
@@ -300,3 +347,22 @@ def test_additive_mask_of_pairs_masks_the_padded_frames(open_corpus):  # noqa: F
     )
     for length, mask in zip(lengths, targets.extras["extra"], strict=True):
         assert (mask[:, length:] == -10_000).all() and not mask[:length, :length].tril(2).any()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1423: another layer reads the masked padding")
+def test_mask_of_attention_before_an_unmasked_mean_masks_the_padded_frames(open_corpus):  # noqa: F811
+    def attend_and_average(encoder, values, mask):
+        return values + attend_frames(encoder, values, mask).mean(1, True)
+
+    examples = [
+        {
+            "features": torch.randn(time, 2, generator=torch.Generator().manual_seed(time)),
+            "labels": torch.arange(time) % 4,
+            "extra": create_false(time),
+        }
+        for time in range(8, 72, 4)
+    ]
+    lengths, targets = read_padded_targets(
+        open_corpus, examples, lambda: Pipeline([Encoder(attend_and_average), nn.Linear(8, 8)], pass_lengths=False)
+    )
+    assert targets.extras["extra"].equal(torch.arange(lengths.max()) >= lengths[:, None])

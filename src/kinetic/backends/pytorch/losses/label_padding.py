@@ -4,7 +4,7 @@ import inspect
 from collections.abc import Callable, Sequence
 from contextlib import nullcontext, suppress
 from dataclasses import replace
-from functools import cache
+from functools import cache, partial
 from typing import Any
 
 import numpy as np
@@ -14,6 +14,7 @@ from torch.nn import functional
 from torch.overrides import TorchFunctionMode
 
 from kinetic.backends.pytorch.losses.ctc import CtcRecorder, list_targets
+from kinetic.backends.pytorch.losses.padding_invariance import compare_padding_errors, measure_padding_errors
 from kinetic.backends.pytorch.losses.sums import Loss, collect_loss_modules
 from kinetic.backends.pytorch.passes.seeding import CPU, seed_generators
 from kinetic.backends.pytorch.pipeline import Pipeline
@@ -26,7 +27,7 @@ _FIXED_NAMES = ("attention_mask", "lengths")
 _MASKED_LOGIT = -10_000  # finite in float16, so that a row of padding gives no NaN
 _COMPARISON_NAMES = ("eq", "ne", "__eq__", "__ne__", "not_equal")
 _CONSTANT_COUNT_MAX = 4
-_OUTPUT_TOLERANCE = 1e-4  # of the largest output; far above the rounding error of float32
+_OUTPUT_OFFSET = 10  # beyond the margin of a hinge loss
 
 
 def select_padding_values(
@@ -51,7 +52,7 @@ def select_padding_values(
     arrays = {name: array for name, array in arrays.items() if name not in batch.padding_values}
     if not arrays:
         return {}
-    masks = {name: _get_trial_mask(batch, name) for name in arrays}
+    masks, collated_masks = {name: _get_trial_mask(batch, name) for name in arrays}, batch.padding_masks
     batch, constants = replace(batch, padding_masks={**batch.padding_masks, **masks}), _ConstantRecorder()
     frame_mask = _find_frame_mask(batch, {name: mask for name, mask in masks.items() if name != "labels"})
 
@@ -61,13 +62,23 @@ def select_padding_values(
         ).fill_padding()
 
     @cache
+    def measure_errors(*items: tuple[str, int]) -> NDArray[np.float64]:
+        assert frame_mask is not None
+        trial = replace(fill_padding(dict(items)), padding_masks=collated_masks)
+        return measure_padding_errors(partial(_compute_outputs, pipeline), trial, frame_mask)
+
+    def compare_with_zeros(*items: tuple[str, int]) -> int:
+        is_zero_input = any(not arrays[name].any() for name, _ in items)
+        return compare_padding_errors(measure_errors(*items), measure_errors(), is_zero_input=is_zero_input)
+
+    @cache
     def count_trial_effects(*items: tuple[str, int]) -> NDArray[np.float64]:
         """A count is infinite if its trial raises, as it does for -100 as an index."""
         trial, counts = fill_padding(dict(items)), np.full(4, np.inf)
         with suppress(Exception):  # The dry run has reported any error that 0 causes too.
             with nullcontext() if items else constants:
                 counts[:3] = _score_labels(pipeline, loss, trial)[:3] if gets_padding else 0
-            counts[3] = 0 if frame_mask is None else _count_affected_outputs(pipeline, trial, frame_mask)
+            counts[3] = 0 if frame_mask is None else compare_with_zeros(*items)
         return counts
 
     def preserves_outputs(name: str, value: int) -> bool:
@@ -104,13 +115,6 @@ def select_padding_values(
             return not _are_close(compute_results(name, smallest), compute_results(name, 2 * value))
         return True
 
-    def is_rounding_effect(name: str, value: int) -> bool:
-        """A recurrent layer's response decays until it is rounded away, at a frame that depends on any input."""
-        expected, counts = count_trial_effects(), count_trial_effects((name, value))
-        if frame_mask is None or _is_lower(counts[:3], expected[:3]) or not expected[3] / 2 < counts[3] < expected[3]:
-            return False
-        return bool(counts[3] >= _count_affected_outputs(pipeline, fill_padding({}), frame_mask, _OUTPUT_TOLERANCE))
-
     def select_value(name: str, array: NDArray[Any]) -> int | None:
         """Prefer a value that lowers a count by itself. A constant of the loss must not change a stage's outputs."""
         expected, values = count_trial_effects(), [1 if array.dtype == bool else IGNORED_LABEL]
@@ -122,7 +126,6 @@ def select_padding_values(
             others = list(constants.values)[:_CONSTANT_COUNT_MAX]
             values += [value for value in others if preserves_outputs(name, value)]
         values = [value for value in values if (count_trial_effects((name, value)) <= expected).all()]
-        values = [value for value in values if not is_rounding_effect(name, value)]
         if array.dtype != bool:  # `_is_additive_mask` has tested the magnitude of `_MASKED_LOGIT`.
             values = [value for value in values if value == _MASKED_LOGIT or not is_used_as_number(name, value)]
         return max(values, key=lambda value: _is_lower(count_trial_effects((name, value)), expected), default=None)
@@ -178,23 +181,6 @@ def _get_trial_mask(batch: Batch, name: str) -> NDArray[np.bool_]:
     return mask
 
 
-def _count_affected_outputs(
-    pipeline: Pipeline, batch: Batch, frame_mask: NDArray[np.bool_], tolerance: float = 0
-) -> int:
-    """Return the number of output values that depend on the features in the later half of the padding.
-
-    A convolution may read the earlier half despite any mask. `tolerance` is relative to the largest finite value.
-    """
-    features, indices = batch.features.copy(), frame_mask.cumsum(1)
-    np.moveaxis(features, batch.time_axis, 1)[2 * indices > indices[:, -1:]] = features.max()
-    first, second = (_compute_outputs(pipeline, item) for item in (batch, replace(batch, features=features)))
-    count = 0
-    for left, right in ((left.double(), right.double()) for left, right in zip(first, second, strict=True)):
-        scale = np.abs(left[left.isfinite()].numpy(force=True)).max(initial=0)
-        count += int((~left.isclose(right, rtol=0, atol=tolerance * scale)).sum())
-    return count
-
-
 def _is_additive_mask(pipeline: Pipeline, masked: Batch, doubled: Batch) -> bool:
     """Return whether the padding `_MASKED_LOGIT` reaches a softmax, and twice that value has the same effect."""
     with suppress(Exception), (check := _MaskedLogitCheck()):
@@ -216,15 +202,26 @@ def _score_labels(pipeline: Pipeline, loss: Loss, batch: Batch) -> tuple[float, 
 
     It runs on the CPU, because an invalid index disables a CUDA device.
     """
-    with _CtcTargetCheck(), (recorder := CtcRecorder()):
-        run = run_chain(pipeline, batch, [CPU] * len(pipeline.stages), has_backward=False)
-        outputs = [item.detach().requires_grad_(item.is_floating_point()) for item in run.outputs[-1]]
+
+    def differentiate_loss(outputs: list[torch.Tensor]) -> tuple[float, float, torch.Tensor]:
         arguments = loss.create_arguments(loss.signature, [item.clone() for item in outputs], run.targets)
         with seed_generators(0, CPU), borrow_module(collect_loss_modules(pipeline), CPU):
             total, count = loss.compute_total(arguments) if loss.takes_batch else (loss.call_function(arguments), 0.0)
-            gradients = torch.autograd.grad(total, [item for item in outputs if item.requires_grad], allow_unused=True)
-    value_count = sum(int(item.ne(0).sum()) for item in gradients if item is not None)
-    return count, value_count, sum(len(row) for call in recorder.calls for row in list_targets(call)), total.item()
+            inputs = [item for item in outputs if item.requires_grad]
+            gradients = torch.autograd.grad(total, inputs, materialize_grads=True)
+        return total.item(), count, torch.cat([item.flatten() for item in gradients])
+
+    with _CtcTargetCheck(), (recorder := CtcRecorder()):
+        run = run_chain(pipeline, batch, [CPU] * len(pipeline.stages), has_backward=False)
+        outputs = [item.detach().requires_grad_(item.is_floating_point()) for item in run.outputs[-1]]
+        total, count, gradient = differentiate_loss(outputs)
+    is_scored = gradient.ne(0)
+    # A hinge or a saturated activation has no gradient for some outputs, while an ignored label has none for any.
+    for offset in (-_OUTPUT_OFFSET, _OUTPUT_OFFSET):
+        with suppress(Exception), _CtcTargetCheck():  # The loss may accept only a range of outputs.
+            shifted = [item + offset if item.requires_grad else item for item in outputs]
+            is_scored |= differentiate_loss(shifted)[2].nan_to_num().ne(0)
+    return count, int(is_scored.sum()), sum(len(row) for call in recorder.calls for row in list_targets(call)), total
 
 
 class _ConstantRecorder(TorchFunctionMode):
