@@ -1,4 +1,4 @@
-# 1068: a first beta of 0.95 oscillated
+# 1068: a first beta of 0.95 oscillated (open for the user's optimizer)
 
 **Found by** the tuning of the benchmarks. **Symptom.** With the settings of 24 x 1 and a first beta of 0.95, one process ended at 0.260, against 0.211 at 0.85.
 Chains of 4 to 24 stages with smaller steps and up to 2,000 steps did not show it.
@@ -20,4 +20,14 @@ Final losses in one process at a first beta of 0.95, for each seed:
 
 **Test.** `test_default_lookahead_grows_with_the_delay_of_the_momentum`. The oscillation takes minutes to show, so no test repeats it. The losses were not measured on workers.
 
-**Cost.** None up to a first beta of 0.9. The betas of `Pipeline.create_optimizer` are not read, since no PyTorch task of the quality suite shows the oscillation.
+**Cost.** None up to a first beta of 0.9.
+
+**What remains.** The betas of `Pipeline.create_optimizer` are not read. An independent check used `torch.optim.AdamW` on the pendulum, in one process with a lead of 20 and two seeds:
+
+| Chain | First beta 0.95 | 0.9 | Backpropagation at 0.95 | At 0.9 |
+|---|---|---|---|---|
+| 8 stages, 1,200 steps at 0.003, a tapered lead | 1.11, 1.04 | 0.76, 0.87 | 0.70, 0.74 | 0.69, 0.67 |
+| 4 stages, 600 steps at 0.01 | 1.55, 1.38 | 1.27, 1.28 | 1.06, 1.04 | 1.02, 1.02 |
+| 4 stages, 600 steps at 0.003 | 1.69, 1.69 | 1.68, 1.65 | 1.28, 1.26 | 1.25, 1.21 |
+
+**Failed attempt.** The same longer look-ahead gave 1.01 and 1.06 in the first row. `tests/known_bugs/test_high_momentum.py` is the expected failure.
