@@ -24,7 +24,7 @@ that it started from. Two versions share their history up to an id exactly if bo
 
 Two histories stay on one branch only if one leader continues in both, so it was restored with its memory. It then misses the late
 machine, as a replica or as a holder, and starts a branch. Until then it repeats the lost ids, so each version has a nonce, and each branch names its parent's.
-A lost commit is still mistaken for an ancestor if that leader [repeats its id](#commits-that-a-restored-leader-repeats-720), and makes another commit before the branch starts.
+A lost commit is still mistaken for an ancestor if that leader [repeats its id](#commits-that-a-restored-leader-repeats-720), and makes another commit before the branch starts, unless the holder table shows the loss.
 
 ## Options
 
@@ -80,14 +80,29 @@ So a leader's failure leaves one that often, each may be B, and a disk that keep
 
 ### Commits that a restored leader repeats (720)
 
-This case has a fix in principle, and none was built. By reading, it needs commits that were already queued, or a late disk that has joined the holders in the lost history only. The `xfail` test writes such files directly.
+It needs commits that were already queued, or a late disk that has joined the holders in the lost history only. `run_with_restored_leader` simulates it with two clusters of one seed. In 100 seeds, 91 lost a commit,
+and the branches and nonces missed **16** of those. With the holder table they miss **0**.
+
+The table is in the commit record, and has the id of the last commit that named each disk. The swap that acknowledges a commit updates it, and only then is the commit announced. So a disk whose last announcement is later than its entry,
+and earlier than the job's commit, has a lost one. That needs no nonce: a disk refuses a second version with an id that it has. Copy requests carry the table, since they justify deletions.
+
+| Part | Rule |
+|---|---|
+| Size | It names 32 disks. One id bounds all others, and all commits from before the table. |
+| A disk's own check | It also records commits of which the disk has only a repair's copy. It first writes their id to `unlisted/`, and the table then proves nothing about them. |
+| A recovery | It keeps the table if it selects the store's own commit, and else drops it. |
+
+**What remains.** After a dropped table or 32 other holders, only the branches and nonces apply. The `xfail` test empties the store before the disk returns. No process was really restored with its memory:
+the test with real workers removes the disk's entry from the table, as such a restore would.
 
 | Option | Result |
 |---|---|
 | A commit that is queued behind another starts a branch | Counted in two simulated jobs of about 8 s: 12 of 59 commits were queued under `backprop`, and 4 of 63 behind a backlog, against 2 branches each. The log would then last for hours, not days (bug 1190), and the other case stays. |
 | Keep every file whose nonce the job's history does not name | A failed holder's last file is usually the parent of a branch's parent, and a repair's copy can be any commit. So ordinary failures would warn. |
 | Log every commit's nonce | It is exact, and grows by 4 bytes with each commit, for as long as any disk may return. |
-| For each disk, the id and nonce of the last commit that was announced to it | It is exact and bounded, if disks tell an announcement from their own check. The table must outlast failovers and recoveries, so it belongs in the version, which is written before its holders are known. Not tried. |
+| For each disk, the id and nonce of the last commit that was announced to it | It is exact and bounded, if disks tell an announcement from their own check. The table must outlast failovers and recoveries, so it seemed to belong in the version, which is written before its holders are known. Built without nonces, in the commit record, which outlasts failovers and some recoveries. |
+| The table in the version as well | It would outlast every recovery, but lacks the holders of the commits that were queued before it, and changes the version format. Not built. |
+| Entries for the copies of repairs and evacuations, without `unlisted/` | A leader that has moved on to its next commit discards a leaving disk's change, so an entry could be lost and an ancestor reported. Not built. |
 
 ## Cost
 
@@ -96,6 +111,8 @@ of each new file once. The format version is 6; files of earlier formats count a
 
 The announcement adds one message to each other holder of a commit, and a rename and an fsync there. No commit waits for them. On a busy machine, they took 1.0 ms (at most 19; 0.3 ms of processor time)
 after the 14.8 ms of a 1 MiB version, as medians of 100. The effect on a job's throughput was not measured.
+
+The holder table adds 61 bytes to a commit record and a copy request with 3 disks, and 585 with 32 (93 and 849 with 60-bit terms). An idle holder of a repair's or a recovery's copy renames one more file. Throughput was not measured.
 
 From a stage's 16th branch on, a disk with its files makes two more reads of the store after each new branch, and rewrites its `roster` file; one of them also writes the log, of at most 70 KB.
 A disk that returns after 4,096 branches warns without a proof ([bug 1190](bugs/1190-long-absence-warns.md)), and so does one that is 32 behind if the log has a gap: the store was emptied and no disk in its recovery had the log ([bug 1170](bugs/1170-late-disk-warns-after-empty-store.md)), or 32 branches began between two checks.

@@ -275,3 +275,23 @@ A model that wrote none of them reviewed the test lines that the fixes of bugs 2
 | `known_bugs/test_scheduler_replay.py` | **Weaker:** it no longer checked the rate. It now compares the rates with a whole replay. |
 | `test_prepare_alignment.py` | Stricter for cuts between packets, but **weaker** for samples: nothing compared those of a cut stream with a plain decoder's. Two tests do so again for all seven streams, with an end for the containers, and refuse a later end. |
 | `test_pytorch_garbage.py` | Its bound now holds after every pass, but it was **weaker** in setting the interval between reads to 0. It now keeps that interval, with a simulated clock. |
+
+A model that wrote none of them reviewed the changes of 15d13ec3 to ee1e3a75, for bugs 910, 911 and 953.
+
+| Test | Verdict |
+|---|---|
+| `simulation/checkers.py`, `promises/lineage.py` | **Weaker:** they compared only a term's low 32 bits, and assumed that those identify it. Now the first refuses two tagged terms of a stage with the same low half, and the second requires it to rise with each term of a history. |
+| `simulation/runs.py` | As strict. The count of failovers is only printed, and the new formula also holds for a term's high half. |
+| `simulation/test_store_recovery.py` | As strict. It patches the constant in the module that now uses it. |
+| `simulation/forks.py` | Stricter. The six old seeds draw the same values, a saved version without a file no longer ends the checker with an exception, and two tests are added. |
+| `test_clients_believe_the_stop_of_a_restarted_etcd_once_the_roster_does` | Stricter in what clients may believe, and **weaker** in progress, like the product: one machine no longer releases a spare, and nothing showed a way out with a dead machine. A second case now does, with `kinetic stop`. |
+| The `xfail` tests of bugs 910, 911 and 953 | As strict or stricter. Each case is a passing test with the same assertion or more. None replaced a holder after such a recovery, and bug 1360 was in that gap. |
+
+These later changes await a review by someone else:
+
+| Test | Change |
+|---|---|
+| `ForkChecker.keep_files` | It accepts a lost branch's commits without a step beside its lost steps ([bug 1361](bugs/1361-checker-refuses-lost-branch.md)). |
+| `simulation/test_forks.py` | The holder table also finds what a branch does. So the planted bug in the branches disables the table too, and three tests run with and without it. |
+| The `xfail` test of a restored leader | It passes in `unit/test_missed_versions.py`, where its records now come from `add_commit`. The same case with an emptied store is the new `xfail` test. |
+| `unit/test_record_index.py` | The same assertions, with `CommitIdSet` in place of packed integers. |

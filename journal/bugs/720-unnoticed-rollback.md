@@ -14,7 +14,9 @@ recovery and whatever the roster says.
 saved again, the job even continues from the commit. Files older than 32 branches could not be compared, so a branch log names 4,096, and older ones are kept. A leader that was restored with its memory
 repeated ids on the same branch (found by reading), so each version has a nonce.
 
-**Still open.** The job continues without those steps, and a single commit is deleted by a disk that failed before it had recorded the acknowledgement. So are some commits that a restored leader repeats. [branches.md](../branches.md#what-no-protocol-can-do)
+**Third fix.** A nonce showed a repeated id only for the parent of a branch. The commit record now has a [holder table](../branches.md#commits-that-a-restored-leader-repeats-720), in which a disk looks up the last commit that was announced to it.
+
+**Still open.** The job continues without those steps, and a single commit is deleted by a disk that failed before it had recorded the acknowledgement. So are some commits that a restored leader repeats, once the holder table has lost the disk's entry. [branches.md](../branches.md#what-no-protocol-can-do)
 shows why. The documents had called these states assumptions of P1. They are bugs, with expected failures in `tests/known_bugs/test_recovery_limits.py`.
 
 **Tests.** `tests/cluster/test_forks.py`, `tests/unit/test_missed_versions.py` and `tests/simulation/test_forks.py`. Every other simulated job fails if a disk reports a fork.

@@ -37,4 +37,4 @@ With a wait for the warning in their place, it kept all 36 files, and the audit 
 **Cost.** A recovery that accepts a loss or finds a copied directory takes up to 1 s longer. After it, a term takes 9 bytes in a message instead of 3 or 5, and has 18 digits in file names and logs. Not measured.
 
 **Assumption.** The clock of the later recovery's coordinator is not behind the earlier one's by the time between them. Otherwise the ids still differ, unless both read the same second, but the earlier
-history has the higher ones, and its late disk stops the job with an error. No rule can do without that: both recoveries have the same files and records, and neither has heard of the other.
+history has the higher ones, and its late disk stops the job with an error ([bug 1362](1362-clock-orders-restores.md)). No rule can do without that: both recoveries have the same files and records, and neither has heard of the other.

@@ -19,6 +19,7 @@ from tests.cluster.test_store_recovery import (  # noqa: F401 (fixtures)
     kill_machines,
     resume_two_followers,
     start_machines,
+    stop_job,
     wait_for_roster,
 )
 
@@ -99,6 +100,40 @@ def test_job_continues_from_a_single_commit_that_its_record_has_lost(create_job,
     job.wait_for_progress()
     assert not api.get_status(job.job_file).copy_warning
     job.assert_audit_passes()
+
+
+@pytest.mark.parametrize("is_listed", [False, True])
+def test_late_disk_keeps_an_announced_commit_unless_the_holder_table_lists_it(create_cluster_job, is_listed):  # noqa: F811
+    """The job's history lacks the disk's entry if a leader was restored to a time before that disk became a holder."""
+    job = create_cluster_job({"model.stages": 1, "cluster.replicas": 5, "cluster.durable_copies": 2})
+    wait_for_roster(job, machines := start_machines(job, "abcde"))
+    record = job.wait_for_progress()[0]
+    late_id = next(name for name in record.commit.locations if name != record.leader.worker_id)
+    late_name = job.run.read_workers()[late_id].member.host
+
+    def list_announced_files():
+        names = (path.name.removeprefix("0000-") for path in directory.glob("acknowledged/*"))
+        return [path for name in names for path in directory.glob(f"versions/0000/{name}.safetensors")]
+
+    directory = job.directory / late_name / "0"
+    wait_until(list_announced_files, job.describe_state)
+    kill_machines(machines, late_name)
+    job.wait_for_commit_records(lambda records: late_id not in records[0].commit.locations)
+    job.wait_for_progress()
+    record, key = stop_job(job, machines)[0], get_commit_record_key(0)
+    assert late_id in record.holders.commit_ids and late_id not in record.commit.locations
+    if not is_listed:
+        del record.holders.commit_ids[late_id]
+        assert job.run.store.swap_record(
+            key, job.run.store.get_records([key])[key].revision, msgspec.msgpack.encode(record)
+        )
+    expected_names = {f"0000-{path.name}" for path in list_announced_files() if not is_listed}
+    api.resume_run(job.job_file)
+    machines = start_machines(job, "abcde")
+    wait_until(lambda: "serving stage" in machines[late_name].read_output(), job.describe_state)
+    job.wait_for_progress()
+    kept_names = {path.name for path in directory.glob("missed/*")}
+    assert expected_names <= kept_names and bool(kept_names) != is_listed
 
 
 def test_second_restore_of_a_backup_outranks_a_late_disk_of_the_first(create_cluster_job, etcd):  # noqa: F811

@@ -181,7 +181,8 @@ def test_running_job_restores_a_job_record_that_no_disk_has(create_cluster_job, 
     assert_job_continues(job, saved_records)
 
 
-def test_clients_believe_the_stop_of_a_restarted_etcd_once_the_roster_does(create_cluster_job, etcd, tmp_path):
+@pytest.mark.parametrize("is_dead", [False, True])
+def test_clients_believe_the_stop_of_a_restarted_etcd_once_the_roster_does(create_cluster_job, etcd, tmp_path, is_dead):
     job = create_cluster_job({"cluster.replicas": 1})
     wait_for_roster(job, machines := start_machines(job, "ab"))
     stop_job(job, machines)
@@ -190,7 +191,8 @@ def test_clients_believe_the_stop_of_a_restarted_etcd_once_the_roster_does(creat
     wait_until(lambda: "may lack a later resume" in spare.read_output(), spare.read_output)
     assert api.get_status(job.job_file).state != "stopped"
     assert job.start_worker("a").wait_for_exit() == 0 and api.get_status(job.job_file).state != "stopped"
-    assert job.start_worker("b").wait_for_exit() == 0 and spare.wait_for_exit() == 0
+    command = job.start_command("stop", job.job_file) if is_dead else job.start_worker("b")  # the operator's remedy
+    assert command.wait_for_exit() == 0 and spare.wait_for_exit() == 0
     assert api.get_status(job.job_file).state == "stopped"
 
 

@@ -1,7 +1,10 @@
 """Open bugs of the store's recovery, on the simulator. All times are simulated."""
 
+import time
+
 import pytest
 
+from kinetic.job.recovery.host import ThreadedHost
 from kinetic.protocol.lineage import BRANCH_COUNT, LOGGED_BRANCH_COUNT
 from kinetic.protocol.records import UNCOMMITTED_TERMS_MAX
 from tests.known_bugs.support import PromiseError, check_promise
@@ -17,12 +20,16 @@ from tests.simulation.test_rollbacks import lose_power, resume_on_a_memory_snaps
 from tests.simulation.test_store_recovery import list_holders, read_risks, stop_machines
 from tests.unit.test_directory_recovery import RunDirectory, check_returned_disk
 from tests.unit.test_missed_versions import (
+    empty_store,
     fork_history,
     log_branches,
+    recover_without_late_disk,
+    repeat_lost_commit,
+    restore_all_disks,
+    restore_backup_without_one_disk,
     start_branches,
     write_ancestors,
     write_blocks,
-    write_branch,
 )
 
 
@@ -60,14 +67,24 @@ def test_late_disk_keeps_a_single_lost_commit_although_it_has_failed_before_the_
     check_promise(check_returned_disk(run, "c")[1], "the disk has deleted the version")
 
 
-@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 720: a version names few of its ancestors' nonces")
-def test_late_disk_keeps_a_lost_commit_that_a_restored_leader_has_repeated_before_another(tmp_path):
-    (root,) = write_branch(run := RunDirectory(tmp_path), None, 1, [10], "abc")
-    (lost,) = write_branch(run, root, 1, [20], "c", is_new=False)
-    run.open_disk("c").record_acknowledgement(0, lost.id)
-    repeated = write_branch(run, root, 1, [20, 30], "ab", is_new=False)
-    run.write_record(0, write_branch(run, repeated[-1], 1, [40], "ab")[-1])
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 720: an empty store has no holder table")
+def test_late_disk_keeps_a_commit_that_a_restored_leader_has_repeated_although_the_store_was_emptied(tmp_path):
+    lost = repeat_lost_commit(run := RunDirectory(tmp_path))
+    recover_without_late_disk(run, has_store=False)
     check_promise(check_returned_disk(run, "c")[1] == [lost.sha256], "the disk has deleted the version")
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 1362: only the clocks order two restores")
+def test_empty_store_continues_the_later_restore_although_the_clock_was_set_back(tmp_path, monkeypatch):
+    def restore_with_later_clock():
+        with monkeypatch.context() as patch:
+            patch.setattr(ThreadedHost, "wall_time", time.time() + 7200)
+            restore_all_disks(run)
+
+    _, saved = restore_backup_without_one_disk(run := RunDirectory(tmp_path), restore_with_later_clock)
+    empty_store(run)
+    assert run.recover(accepts_loss=True).is_recovered
+    check_promise(run.read_record(0).commit.sha256 == saved.sha256, "the job continues the history that it has left")
 
 
 @pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 912: a step record block names no branch")

@@ -67,6 +67,8 @@ def replay_lineage(plan: Plan, stage: int, lineage: Lineage, seen: Mapping[Commi
     lineage.terms[step] = first.weights_term % 2**32
     for block in lineage.blocks:
         name = f"stage {stage}, commit {tuple(block.id)}"
+        if block.parent and block.parent.term < block.id.term and block.parent.term % 2**32 >= block.id.term % 2**32:
+            yield "P2", f"{name}: the low 32 bits of its term, which tags hold, do not exceed those of its parent's"
         for record in block.records:
             step, sequence = step + bool(record.applied), sequence + 1
             if (record.step, record.sequence) != (step, sequence):

@@ -177,6 +177,7 @@ class FeedbackChecker:
     def __init__(self, cluster, histories):
         self._cluster, self._plan, self._histories = cluster, cluster.plan, histories
         self._unsaved_states = [set() for _ in histories]  # by stage, the weights that saved tags name
+        self._terms = {}  # of the saved tags, by stage and short term
 
     def check_commit(self, stage, commit, records):
         history = self._histories[stage]
@@ -262,6 +263,12 @@ class FeedbackChecker:
             raise Violation(
                 "P2", f"the gradient of batch {gradient.batch} at stage {stage} has tags {tags}, not {expected}"
             )
+        for state in gradient.lineage:
+            if (
+                self._terms.setdefault((state.stage, state.weights_term % 2**32), state.weights_term)
+                != state.weights_term
+            ):
+                raise Violation("P2", f"the tags of stage {state.stage} confuse term {state.weights_term} with another")
         for state in gradient.lineage[1:]:
             self._unsaved_states[state.stage].add(state.get_weights_state())
 

@@ -6,7 +6,7 @@ from functools import lru_cache
 
 import msgspec
 
-from kinetic.protocol.lineage import select_forked_files, select_lost_files
+from kinetic.protocol.lineage import find_unlisted_id, select_forked_files, select_lost_files
 from kinetic.protocol.records import NO_COMMIT_ID, Roster
 from kinetic.protocol.recovery.state import STATE_KEY, DiskState, RecoveryState, decode_state
 from kinetic.protocol.version_format import (
@@ -187,11 +187,16 @@ class Disk:
         file_ids = [commit_id for file_stage, commit_id in self.files if file_stage == stage]
         return find_acknowledged_id(file_ids, self._acknowledged_ids.get(stage, NO_COMMIT_ID))
 
-    def list_forked_files(self, stage, lineage):
-        return select_forked_files(self.read_states(stage), lineage, self.get_acknowledged_id(stage))
+    def _find_unlisted_id(self, stage, holders):
+        return find_unlisted_id(holders, self.worker_id, self._acknowledged_ids.get(stage, NO_COMMIT_ID))
+
+    def list_forked_files(self, stage, lineage, holders):
+        unlisted_id = self._find_unlisted_id(stage, holders)
+        return select_forked_files(self.read_states(stage), lineage, self.get_acknowledged_id(stage), unlisted_id)
 
     def list_lost_files(self, stage, record, branch_log):
-        arguments = self.read_states(stage), record, self.get_acknowledged_id(stage), branch_log
+        unlisted_id = self._find_unlisted_id(stage, record and record.holders)
+        arguments = self.read_states(stage), record, self.get_acknowledged_id(stage), unlisted_id, branch_log
         return [(stage, item) for item in select_lost_files(*arguments)] if record else []
 
     def write_version(self, request, data):

@@ -9,7 +9,7 @@ from kinetic.protocol.lineage import BRANCH_COUNT
 from kinetic.protocol.version_format import compute_checksum, decode_version, select_unlisted_files
 from tests.simulation.faults import Faults
 from tests.simulation.model import Violation
-from tests.simulation.progress import run_for
+from tests.simulation.progress import run_for, run_until
 from tests.simulation.recovery import decode_commit_record
 from tests.simulation.rollbacks import restore_memory_snapshot
 from tests.simulation.runs import start_training
@@ -32,6 +32,7 @@ class ForkChecker:
         self._versions = {
             compute_checksum(data): data for disk in cluster.disks.values() for data in disk.files.values()
         }
+        self._parents = {}  # by checksum, that of the store's commit when a leader first wrote the version
         cluster.checkers.durability = Mock(record_write=self._record_write)
         cluster.checkers.check_commit_record = cluster.checkers.check_step = lambda *_: None
         cluster.roster_checker = Mock()
@@ -46,7 +47,16 @@ class ForkChecker:
         return ancestor is None
 
     def _record_write(self, _disk, request, data, _deleted_keys):
+        if request.sha256 not in self._versions and (commit := self._cluster.commit_records[0].commit):
+            self._parents[request.sha256] = commit.sha256 if commit.id == request.confirmed else None
         self._versions[request.sha256] = data
+
+    def _is_other_commit(self, data):
+        """Return whether the commit in `data` is provably no ancestor of the saved one, whatever its steps."""
+        checksum, ancestor = compute_checksum(data), self._cluster.commit_records[0].commit.sha256
+        while ancestor in self._parents and ancestor != checksum:
+            ancestor = self._parents[ancestor]
+        return checksum in self._parents and ancestor not in (None, checksum)
 
     def _load_state(self, data):
         return self._cluster.registry.load_state(decode_version(data)[1])
@@ -67,8 +77,11 @@ class ForkChecker:
                 del disk.files[0, commit_id]
 
     def keep_files(self, disk, keys):
+        """A lost branch may start with commits without a step. Only those may accompany the files with lost steps."""
+        has_lost_steps = any(self.is_lost(disk.files[key]) for key in keys)
         for key in keys:
-            if not self.is_lost(data := disk.files.pop(key)):
+            data = disk.files.pop(key)
+            if not (self.is_lost(data) or (has_lost_steps and self._is_other_commit(data))):
                 raise Violation("P1", f"{disk.worker_id} reports {key} as lost, although the job has its steps")
             self.kept_files.add(data)
 
@@ -136,3 +149,33 @@ def run_with_fork(seed, *, may_end_early=True, has_long_absence=False):
     statistics["single commits"] = has_proof and len(lost_files) == 1
     statistics["long absences"] = has_proof and len(cluster.branch_logs[0]) > BRANCH_COUNT + 2
     return statistics
+
+
+def run_with_restored_leader(seed):
+    """All machines but one return to a snapshot with their memory. That one keeps a lost commit, and is late.
+
+    A seed is deterministic, so a second cluster at the time of the snapshot stands for the restored one.
+    """
+    random = Random(seed)
+    settings = {"stage_count": 1, "replica_count": random.randint(4, 5), "durable_copies": 2, "microbatch_count": 10**5}
+    lost, restored, seconds = create_cluster(seed, **settings), create_cluster(seed, **settings), 1 + random.random()
+    for cluster in (lost, restored):
+        run_for(start_training(cluster), seconds)
+    first_id, leader = lost.commit_records[0].commit_id, lost.get_leader(0)
+    if random.random() < 0.7:  # Another disk then becomes a holder in the lost history only.
+        next(machine for machine in list_holders(lost, 0) if machine is not leader).process.pause_for(10)
+    run_until(lost, lambda: lost.commit_records[0].commit_id > first_id)
+    disk = next(lost.disks[name] for name in lost.commit_records[0].commit.locations if name != leader.disk.worker_id)
+    lost.scheduler.run_for(_ANNOUNCEMENT_SECONDS + lost.scenario.fsync_seconds)
+    commit_id = disk.get_acknowledged_id(0)
+
+    next(item for item in restored.machines if item.disk.worker_id == disk.worker_id).process.pause_for(100)
+    restored.get_leader(0).process.pause_for(0.01 * random.random())  # Its timing is not repeated exactly.
+    checksums, ends_at = {restored.commit_records[0].commit.sha256}, restored.scheduler.now + random.choice([1, 5])
+    while restored.scheduler.now < ends_at or restored.commit_records[0].commit_id <= commit_id:
+        restored.scheduler.run_for(0.01)
+        checksums.add(restored.commit_records[0].commit.sha256)
+    is_lost = compute_checksum(disk.files[0, commit_id]) not in checksums
+    if is_lost and (0, commit_id) not in disk.list_lost_files(0, restored.commit_records[0], restored.branch_logs[0]):
+        raise Violation("P1", f"{disk.worker_id} would delete the lost commit {commit_id}")
+    return Counter({"repeated commits": is_lost})

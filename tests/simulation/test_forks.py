@@ -5,7 +5,9 @@ from collections import Counter
 import pytest
 
 from kinetic.protocol import lineage
-from tests.simulation.forks import run_with_fork
+from kinetic.protocol.records import NO_COMMIT_ID
+from tests.simulation import environment
+from tests.simulation.forks import run_with_fork, run_with_restored_leader
 from tests.simulation.model import Violation
 from tests.simulation.rollbacks import restore_memory_snapshot
 from tests.simulation.test_rollbacks import start_machines, start_stage
@@ -14,25 +16,63 @@ from tests.simulation.test_store_recovery import list_holders, stop_machines
 SEEDS = range(6)
 
 
-def test_late_disks_keep_the_steps_that_an_unnoticed_rollback_has_lost():
+def ignore_holder_table(monkeypatch):
+    monkeypatch.setattr(environment, "find_unlisted_id", lambda *_: NO_COMMIT_ID)
+
+
+@pytest.fixture(params=[True, False], ids=["holder table", "branches only"])
+def holder_table(request, monkeypatch):
+    """A recovery can drop the table, so the branches must suffice."""
+    if not request.param:
+        ignore_holder_table(monkeypatch)
+
+
+def test_late_disks_keep_the_steps_that_an_unnoticed_rollback_has_lost(holder_table):
     assert sum(run_with_fork(seed)["forks"] for seed in SEEDS)
 
 
-def test_late_disks_keep_the_steps_of_a_lost_history_that_lasts_until_the_rollback():
+def test_late_disks_keep_the_steps_of_a_lost_history_that_lasts_until_the_rollback(holder_table):
     statistics = sum((run_with_fork(seed, may_end_early=False) for seed in SEEDS), Counter())
     assert statistics["forks"] > statistics["single commits"]
 
 
-def test_late_disks_keep_the_lost_steps_after_more_branches_than_a_version_names():
+def test_late_disks_keep_the_lost_steps_after_more_branches_than_a_version_names(holder_table):
     runs = (run_with_fork(seed, may_end_early=False, has_long_absence=True) for seed in SEEDS)
     assert any(statistics["long absences"] for statistics in runs)
 
 
 def test_checker_notices_disks_that_compare_only_commit_ids(monkeypatch):
+    ignore_holder_table(monkeypatch)
     monkeypatch.setattr(lineage, "_differs_at", lambda *_: False)
     with pytest.raises(Violation, match="lost versions was deleted"):
         for seed in SEEDS:
             run_with_fork(seed)
+
+
+def test_late_disk_keeps_a_lost_branch_that_starts_with_commits_without_a_step():
+    """Bug 1361."""
+    assert run_with_fork(7003749)["forks"]
+
+
+def test_checker_notices_an_ancestor_among_the_lost_files(monkeypatch):
+    def select_all_files(files, *arguments):
+        return sorted(files) if lineage.select_lost_files(files, *arguments) else []
+
+    monkeypatch.setattr(environment, "select_lost_files", select_all_files)
+    with pytest.raises(Violation, match="although the job has its steps"):
+        for seed in SEEDS:
+            run_with_fork(seed)
+
+
+def test_late_disk_keeps_a_commit_whose_id_a_restored_leader_has_repeated():
+    assert sum(run_with_restored_leader(seed)["repeated commits"] for seed in range(12))
+
+
+def test_checker_notices_disks_that_ignore_the_holder_table(monkeypatch):
+    ignore_holder_table(monkeypatch)
+    with pytest.raises(Violation, match="would delete the lost commit"):
+        for seed in range(12):
+            run_with_restored_leader(seed)
 
 
 def read_visible_state(cluster, machines):

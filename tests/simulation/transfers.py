@@ -158,7 +158,7 @@ class FileService:
         if disk.state.is_fenced(request):
             on_result(CopyResult(error="a recovery has ended this term"))
             return
-        if request.lineage and (file_ids := disk.list_forked_files(request.stage, request.lineage)):
+        if request.lineage and (file_ids := disk.list_forked_files(request.stage, request.lineage, request.holders)):
             self._cluster.checkers.durability.record_fork(disk, file_ids)
             on_result(CopyResult(error="this disk has saved steps that the history of this commit lacks"))
             return

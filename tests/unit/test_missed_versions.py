@@ -16,7 +16,8 @@ from kinetic.job.recovery.job_copies import restore_job_record
 from kinetic.job.recovery.rollback import check_disk, has_unsuperseded_versions, read_records_for_disk, read_roster
 from kinetic.monitor.audit.block_index import BlockIndex
 from kinetic.protocol.host import CopyRequest
-from kinetic.protocol.lineage import BRANCH_COUNT, LOGGED_BRANCH_COUNT, extend_lineage, get_commit_lineage
+from kinetic.protocol.lineage import BRANCH_COUNT, HOLDER_COUNT, LOGGED_BRANCH_COUNT, extend_lineage, get_commit_lineage
+from kinetic.protocol.locations import create_copy_request
 from kinetic.protocol.records import (
     BRANCH_LOG_PREFIX,
     JOB_KEY,
@@ -31,6 +32,7 @@ from kinetic.protocol.records import (
 )
 from kinetic.protocol.recovery.epochs import is_epoch_unused, select_epoch
 from kinetic.protocol.recovery.witness import StoreRollbackError
+from kinetic.protocol.stage.pins import add_commit
 from kinetic.protocol.version_format import encode_block
 from kinetic.storage import disk_state
 from kinetic.storage.embedded_store import open_embedded_store
@@ -246,6 +248,71 @@ def test_disk_keeps_a_single_lost_commit_whose_id_and_branch_a_restored_leader_h
     run.write_record(0, (commits + write_branch(run, commits[0], 1, later_steps, "ab"))[-1])
     run.open_disk("c").record_acknowledgement(0, lost.id)
     assert check_returned_disk(run, "c")[1] == [lost.sha256]
+
+
+def acknowledge_commits(run, commits, worker_ids):
+    """Swap the commit record as a leader does whose `commits` have the holders `worker_ids`."""
+    has_record = run.store.get_records([get_commit_record_key(0)])
+    record = run.read_record(0) if has_record else CommitRecord(1, Member("a", "address", "host", 0))
+    for commit in commits:
+        record = add_commit(0, record, replace(commit, locations=tuple(worker_ids)), None)
+    (partial(replace_record, run) if has_record else partial(run.write_record, 0))(
+        record.commit, holders=record.holders
+    )
+
+
+def repeat_lost_commit(run, first_holders="ac"):
+    """Return a commit of disk "c" whose id the job has used again, two commits before its next branch."""
+    acknowledge_commits(run, roots := write_branch(run, None, 1, [10], "abc"), first_holders)
+    (lost,) = write_branch(run, roots[0], 1, [20], "c", is_new=False)
+    run.open_disk("c").record_acknowledgement(0, lost.id)
+    repeated = write_branch(run, roots[0], 1, [20, 30], "ab", is_new=False)
+    acknowledge_commits(run, repeated + write_branch(run, repeated[-1], 1, [40], "ab"), "ab")
+    return lost
+
+
+def recover_without_late_disk(run, *, has_store):
+    directory = run.get_directory("c").rename(run.path / "c")
+    if not has_store:
+        empty_store(run)
+    assert run.recover(accepts_loss=True).is_recovered
+    shutil.rmtree(run.get_directory("c"), ignore_errors=True)
+    directory.rename(run.get_directory("c"))
+
+
+@pytest.mark.parametrize("has_recovery", [False, True])
+@pytest.mark.parametrize("first_holders", ["ab", "ac"])
+def test_late_disk_keeps_a_lost_commit_that_a_restored_leader_has_repeated_before_another(
+    run, first_holders, has_recovery
+):
+    """Bug 720."""
+    lost = repeat_lost_commit(run, first_holders)
+    if has_recovery:
+        recover_without_late_disk(run, has_store=True)
+    request = create_copy_request(0, record := run.read_record(0), record.commit, ("source",))
+    with pytest.raises(OSError, match="saved steps of stage 0 that the history of this commit lacks"):
+        run.open_disk("c").prepare_version(request)
+    run.open_disk("c").delete_unlisted_files(0, record)
+    warning, checksums = check_returned_disk(run, "c")
+    assert warning and checksums == [lost.sha256]
+    run.open_disk("c").prepare_version(request)
+
+
+@pytest.mark.parametrize("other_count", [0, HOLDER_COUNT + 1])
+@pytest.mark.parametrize("role", ["holder", "repair", "earlier release"])
+def test_ancestor_whose_acknowledgement_a_disk_has_recorded_is_not_reported(run, role, other_count):
+    commits = write_branch(run, None, 1, [10, 20], "abc")
+    if role == "earlier release":
+        run.write_record(0, replace(commits[-1], locations=("a", "c")))
+        run.open_disk("c").record_acknowledgement(0, commits[-1].id)
+    else:
+        acknowledge_commits(run, commits, "ac" if role == "holder" else "ab")
+        check_disk(run.open_disk("c"), run.store, run.job.plan)
+    assert run.open_disk("c").get_acknowledged_id(0) == commits[-1].id
+    for index, commit in enumerate(write_branch(run, commits[-1], 1, range(30, 32 + other_count), "a", is_new=False)):
+        acknowledge_commits(run, [commit], ["a", f"other-{index}"])
+    assert len(run.read_record(0).holders.commit_ids) <= HOLDER_COUNT
+    assert check_returned_disk(run, "c") == (None, [])
 
 
 def test_disk_keeps_a_single_acknowledged_commit_that_a_recovery_has_missed(run):

@@ -12,7 +12,7 @@ from kinetic.interfaces import Tensors
 from kinetic.protocol.continuity import Continuity
 from kinetic.protocol.lag import LagDetector
 from kinetic.protocol.messages import Message
-from kinetic.protocol.records import Commit, CommitId, Lineage, ProcessLoad, Roster, StageState
+from kinetic.protocol.records import Commit, CommitId, HolderTable, Lineage, ProcessLoad, Roster, StageState
 
 if TYPE_CHECKING:
     from kinetic.protocol.recovery.state import DiskReport
@@ -60,6 +60,7 @@ class CopyRequest(Struct, frozen=True, array_like=True):
     pins: tuple[CommitId, ...]
     source_id: CommitId | None = None  # the file's id at `sources`, if a recovery saves it under a new one
     lineage: Lineage | None = None  # of `confirmed`; a disk that has saved steps of another branch refuses
+    holders: HolderTable | None = None  # as of `confirmed`
 
 
 class CopyResult(Struct, frozen=True, array_like=True):

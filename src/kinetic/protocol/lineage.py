@@ -5,6 +5,9 @@ version with ids that soon exceed the lost ones. So each version names the branc
 made. A leader starts one wherever the history may fork: after an election, a lost replica or a change of holders.
 
 A version names only the newest branches. The disks and the store also keep the earlier ones, in a *branch log*.
+
+A leader that is restored with its memory repeats commit ids before it starts a branch. So the commit record also has a
+*holder table*, in which a disk finds whether the job's history has the last commit that was announced to it.
 """
 
 import zlib
@@ -12,11 +15,21 @@ from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
-from kinetic.protocol.records import NO_COMMIT_ID, Branch, Commit, CommitId, CommitRecord, Lineage, StageState
+from kinetic.protocol.records import (
+    NO_COMMIT_ID,
+    Branch,
+    Commit,
+    CommitId,
+    CommitRecord,
+    HolderTable,
+    Lineage,
+    StageState,
+)
 from kinetic.protocol.version_format import find_acknowledged_id
 
 BRANCH_COUNT = 32  # of the newest, which a version names; it bounds the size of a commit record
 LOGGED_BRANCH_COUNT = 4096  # of the newest, which a branch log names
+HOLDER_COUNT = 32  # of the most recent, which a holder table names; it bounds the size of a commit record
 _ROOT_BRANCH = Branch(0, CommitId(-1, 0))  # of the versions before the first branch; it starts a complete branch log
 
 BranchLog = tuple[Branch, ...]  # consecutive branches, oldest first
@@ -44,18 +57,42 @@ def extend_branch_log(log: BranchLog, saved: Lineage) -> BranchLog:
     return (*log[:index], *saved.branches)[-LOGGED_BRANCH_COUNT:]
 
 
+def add_holders(record: CommitRecord, commit: Commit) -> HolderTable:
+    """Return the holder table of the record in which `commit` succeeds the one of `record`."""
+    table = record.holders or HolderTable(record.commit_id)
+    items = sorted((table.commit_ids | dict.fromkeys(commit.locations, commit.id)).items(), key=lambda item: item[1])
+    default_id = max([table.default_id, *(commit_id for _, commit_id in items[:-HOLDER_COUNT])])
+    return HolderTable(default_id, dict(items[-HOLDER_COUNT:]))
+
+
+def find_unlisted_id(holders: HolderTable | None, worker_id: str, announced_id: CommitId) -> CommitId:
+    """Return `announced_id` if no commit with that id has named the disk in the history of `holders`.
+
+    A commit that did name it has had that id, so it is lost, unless it is later than that history's newest.
+    """
+    return announced_id if holders and announced_id > holders.get_commit_id(worker_id) else NO_COMMIT_ID
+
+
 def select_forked_files(
-    files: Mapping[CommitId, StageState], saved: Lineage, acknowledged_id: CommitId, log: BranchLog = ()
+    files: Mapping[CommitId, StageState],
+    saved: Lineage,
+    acknowledged_id: CommitId,
+    unlisted_id: CommitId,
+    log: BranchLog = (),
 ) -> list[CommitId]:
     """Return the `files` that have diverged from `saved`, if one of them proves a lost commit.
 
     The proof is the file `acknowledged_id`, or a file's parent, since a leader writes a version only after the
     acknowledgement of its parent. Any other diverged file proves nothing: every failure of a leader can leave one.
+    For `unlisted_id`, see `find_unlisted_id`.
     """
     saved = replace(saved, branches=extend_branch_log(log, saved))
     lineages = {file_id: _get_lineage(file_id, state) for file_id, state in files.items()}
     file_ids = sorted(file_id for file_id, lineage in lineages.items() if _has_diverged(lineage, saved))
     has_lost_parent = any(_differs_at(lineages[item].parent_id, lineages[item], saved) for item in file_ids)
+    if unlisted_id in files and unlisted_id < saved.id:
+        child_id = CommitId(unlisted_id.term, unlisted_id.number + 1)
+        return sorted({*file_ids, unlisted_id, child_id} & files.keys())
     return file_ids if has_lost_parent or acknowledged_id in file_ids else []
 
 
@@ -85,11 +122,15 @@ def is_outranked(file_id: CommitId, state: StageState, record: CommitRecord) -> 
 
 
 def select_lost_files(
-    files: Mapping[CommitId, StageState], record: CommitRecord, acknowledged_id: CommitId, log: BranchLog = ()
+    files: Mapping[CommitId, StageState],
+    record: CommitRecord,
+    acknowledged_id: CommitId,
+    unlisted_id: CommitId,
+    log: BranchLog = (),
 ) -> list[CommitId]:
     """Return the `files` that `record` cannot be shown to contain, unless a recovery should select them."""
     saved = get_commit_lineage(record.commit)
-    file_ids = select_forked_files(files, saved, acknowledged_id, log)
+    file_ids = select_forked_files(files, saved, acknowledged_id, unlisted_id, log)
     is_ahead = find_acknowledged_id(file_ids, acknowledged_id) > record.commit_id
     if is_ahead and not is_outranked(file_ids[-1], files[file_ids[-1]], record):
         return []

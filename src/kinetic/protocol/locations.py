@@ -12,7 +12,9 @@ def create_copy_request(stage: int, record: CommitRecord, version: Commit, sourc
     pins = tuple(pin.id for pin in record.pins)
     confirmed_id = record.commit.id if record.commit else None
     lineage = get_commit_lineage(record.commit)
-    return CopyRequest(stage, version.id, version.sha256, sources, b"", confirmed_id, pins, lineage=lineage)
+    return CopyRequest(
+        stage, version.id, version.sha256, sources, b"", confirmed_id, pins, lineage=lineage, holders=record.holders
+    )
 
 
 def merge_locations(record: CommitRecord, base: Commit, changed: Commit) -> CommitRecord:

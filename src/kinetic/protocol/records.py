@@ -112,6 +112,16 @@ class Lineage(Struct, frozen=True, array_like=True):
     nonce: int = 0  # pseudorandom; it tells two versions with the same id and branch apart
 
 
+class HolderTable(Struct, frozen=True, array_like=True):
+    """For each disk, the newest commit whose leader has named it as a holder; see `lineage.find_unlisted_id`."""
+
+    default_id: CommitId  # no later commit has named a disk that `commit_ids` lacks
+    commit_ids: dict[str, CommitId] = {}  # by worker id
+
+    def get_commit_id(self, worker_id: str) -> CommitId:
+        return self.commit_ids.get(worker_id, self.default_id)
+
+
 class StageState(Struct, frozen=True, omit_defaults=True):
     """The protocol's part of a version, saved atomically with the weights."""
 
@@ -259,6 +269,7 @@ class CommitRecord(Struct, frozen=True):
     epoch: int = 0  # the term of the last recovery
     restored_term: int = 0  # the store had lost terms up to this one, so the job record may lack their settings
     handover_count: int = 0  # of the terms that began with a slow or retired leader's `Transfer`, not an election
+    holders: HolderTable | None = None  # None until the first commit, and after a recovery from another version
     # The rest is informational, and every heartbeat rewrites it.
     replicas: tuple[ReplicaReport, ...] = field(default=(), name="members")  # earlier versions had other fields
     standbys: tuple[Member, ...] = ()  # the idle ones; `replicas` has the active ones

@@ -4,6 +4,7 @@ identity.json                    the run and worker ids
 versions/identity.json           a copy, without which the version files would belong to no worker
 versions/STAGE/TERM-NUMBER.safetensors
 acknowledged/STAGE-TERM-NUMBER          empty; see `acknowledgements`
+unlisted/STAGE-TERM-NUMBER              empty; the newest of those for which the holder table did not name this disk
 missed/STAGE-TERM-NUMBER.safetensors    versions that the job lacks; only the operator deletes them
 origin                           empty; its change time tells a copy of the directory
 roster                           the epoch, the roster and the branch logs; see `disk_state`
@@ -33,6 +34,7 @@ from kinetic.errors import ConfigError, DeviceError
 from kinetic.protocol.host import CopyRequest
 from kinetic.protocol.lineage import (
     BranchLog,
+    find_unlisted_id,
     get_commit_lineage,
     select_forked_files,
     select_incomparable_files,
@@ -45,6 +47,7 @@ from kinetic.protocol.records import (
     Branch,
     CommitId,
     CommitRecord,
+    HolderTable,
     Lineage,
     Roster,
     StageState,
@@ -234,6 +237,7 @@ class Disk(DiskReader):
         for stage, commit_id in self.list_version_ids():
             self._files.setdefault(stage, set()).add(commit_id)
         self._acknowledgements = AcknowledgementDirectory(directory / "acknowledged")
+        self._unlisted_acknowledgements = AcknowledgementDirectory(directory / "unlisted")
         self._acknowledged_ids = {stage: self._find_acknowledged_id(stage) for stage in self._files}
 
     @property
@@ -250,14 +254,19 @@ class Disk(DiskReader):
         """Return the newest commit of `stage` that this disk knows to be acknowledged. It does not block."""
         return self._acknowledged_ids.get(stage, NO_COMMIT_ID)
 
-    def record_acknowledgement(self, stage: int, commit_id: CommitId) -> None:
-        """Durably record that the store has named `commit_id`, if this disk has that file."""
+    def record_acknowledgement(self, stage: int, commit_id: CommitId, *, is_listed: bool = True) -> None:
+        """Durably record that the store has named `commit_id`, if this disk has that file.
+
+        Without `is_listed`, the holder table does not name this disk for it, as for the copy of a repair.
+        """
         with self._files_lock:
             if commit_id not in (files := self._files.get(stage, set())):
                 return
             self._acknowledged_ids[stage] = max(commit_id, self.get_acknowledged_id(stage))
             previous_id = self._acknowledgements.get_commit_id(stage)
             is_previous_lost = previous_id > commit_id and previous_id not in files
+        if not is_listed:  # It is first, since the acknowledgement alone would prove a loss.
+            self._unlisted_acknowledgements.write_commit_id(stage, commit_id)
         if is_previous_lost:  # It belongs to a history that the job has left.
             self._acknowledgements.delete_commit_id(stage)
         self._acknowledgements.write_commit_id(stage, commit_id)
@@ -314,9 +323,12 @@ class Disk(DiskReader):
         if roster and not has_lost_admission(self.worker_id, self.state_file.state.roster, roster):
             file_ids = select_missed_files(roster, file_ids, is_valid, self._acknowledgements.get_commit_id)
         for stage, record in records.items():
-            states = self._read_forked_states(stage, get_commit_lineage(record.commit), _list_pin_ids(record))
+            states = self._read_forked_states(
+                stage, get_commit_lineage(record.commit), record.holders, _list_pin_ids(record)
+            )
             acknowledged_id = self._acknowledgements.get_commit_id(stage)
-            commit_ids = select_lost_files(states, record, acknowledged_id, self.get_branch_log(stage))
+            unlisted_id = self._find_unlisted_id(stage, record.holders)
+            commit_ids = select_lost_files(states, record, acknowledged_id, unlisted_id, self.get_branch_log(stage))
             file_ids += [(stage, commit_id) for commit_id in commit_ids]
         return sorted(set(file_ids))
 
@@ -359,7 +371,7 @@ class Disk(DiskReader):
         if self._identity and not (self._directory / _IDENTITY_COPY_PATH).exists():
             write_identity(self._directory, self._identity)
         self._require_current_epoch(request)
-        if request.lineage and self._read_forked_states(request.stage, request.lineage, request.pins):
+        if request.lineage and self._read_forked_states(request.stage, request.lineage, request.holders, request.pins):
             raise OSError(f"this disk has saved steps of stage {request.stage} that the history of this commit lacks")
         path, confirmed_id = self.get_version_path(request.stage, request.id), request.confirmed or NO_COMMIT_ID
         if not request.sources:
@@ -420,7 +432,8 @@ class Disk(DiskReader):
         return [stage for stage in stages if self._written_at.get(stage, -math.inf) <= limit]
 
     def delete_unlisted_files(self, stage: int, commit_record: CommitRecord) -> None:
-        if self._read_forked_states(stage, get_commit_lineage(commit_record.commit), _list_pin_ids(commit_record)):
+        lineage = get_commit_lineage(commit_record.commit)
+        if self._read_forked_states(stage, lineage, commit_record.holders, _list_pin_ids(commit_record)):
             return
         with self._files_lock:
             commit_ids = select_unlisted_files(self._files[stage], commit_record, self.worker_id)
@@ -431,14 +444,19 @@ class Disk(DiskReader):
     def _find_acknowledged_id(self, stage: int) -> CommitId:
         return find_acknowledged_id(self._files[stage], self._acknowledgements.get_commit_id(stage))
 
+    def _find_unlisted_id(self, stage: int, holders: HolderTable | None) -> CommitId:
+        commit_id = self._acknowledgements.get_commit_id(stage)
+        is_listed = commit_id > self._unlisted_acknowledgements.get_commit_id(stage)
+        return find_unlisted_id(holders, self.worker_id, commit_id) if is_listed else NO_COMMIT_ID
+
     def _read_forked_states(
-        self, stage: int, saved: Lineage, pin_ids: Collection[CommitId]
+        self, stage: int, saved: Lineage, holders: HolderTable | None, pin_ids: Collection[CommitId]
     ) -> dict[CommitId, StageState]:
         """Return the files that may have forked from `saved`. While there are any, `saved` justifies no deletion."""
 
         def select_files() -> list[CommitId]:
-            log = self.get_branch_log(stage)
-            file_ids = select_forked_files(states, saved, self._acknowledgements.get_commit_id(stage), log)
+            log, acknowledged_id = self.get_branch_log(stage), self._acknowledgements.get_commit_id(stage)
+            file_ids = select_forked_files(states, saved, acknowledged_id, self._find_unlisted_id(stage, holders), log)
             return file_ids or select_incomparable_files(states, saved, pin_ids, log)
 
         with self._files_lock:

@@ -141,8 +141,10 @@ def check_disk(disk: Disk, store: FencedStore, plan: Plan) -> None:
             raise StoreRollbackError(f"the store lacks commit {commit_id.term}-{commit_id.number} of stage {stage}")
     for stage in expected.keys() & records.keys():
         disk.delete_unlisted_files(stage, records[stage])
+        commit_id, holders = records[stage].commit_id, records[stage].holders
+        is_listed = holders is not None and holders.commit_ids.get(disk.worker_id) == commit_id
         with suppress(OSError):  # The next write reports it.
-            disk.record_acknowledgement(stage, records[stage].commit_id)  # Its leader may have failed before it told.
+            disk.record_acknowledgement(stage, commit_id, is_listed=is_listed)  # Its leader may have failed first.
     is_due = is_behind and has_listed_versions(disk.worker_id, disk.list_version_ids(), records)
     if is_due and (roster := read_roster(store)):
         disk.state_file.write_roster(roster, is_caught_up=True)

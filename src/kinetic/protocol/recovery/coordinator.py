@@ -407,4 +407,6 @@ def _create_commit_record(survey: _Survey, stage: int, epoch: int, commit: Commi
         if holders := [item.worker_id for item in survey.reports.values() if (stage, pin.id) in item.file_ids]:
             pins.append(replace(pin, locations=tuple(holders)))
     restored_term = epoch if version and record.term < version.id.term else record.restored_term
+    if not (version and record.commit and version.sha256 == record.commit.sha256):
+        record = replace(record, holders=None)  # The table describes the history of the stored commit only.
     return replace(record, term=epoch, epoch=epoch, commit=commit, pins=tuple(pins), restored_term=restored_term)

@@ -54,7 +54,7 @@ class _Replication:
     request: CopyRequest | None = None  # None until the snapshot is served
     pending: list[Member] = field(default_factory=list)  # oldest first
     copies: dict[str, str] = field(default_factory=dict)  # worker id by host
-    addresses: list[str] = field(default_factory=list)  # of the disks that have a copy
+    addresses: dict[str, str] = field(default_factory=dict)  # of the disks in `copies`, by host
     late_at: float = float("inf")  # from then on, one more disk is asked for the last copy
 
 
@@ -271,7 +271,7 @@ class Committer:
         """After a rollback of the store, only this tells the disks' newest file from one that was in flight."""
         if (item := self._proposed) and item.id <= self._writer.confirmed.commit_id:
             self._proposed = None
-            for address in item.addresses if item.has_records else ():
+            for address in item.addresses.values() if item.has_records else ():
                 self._host.acknowledge_version(address, self._context.stage, item.id)
 
     def _can_replace_holders(self) -> bool:
@@ -313,12 +313,12 @@ class Committer:
             return
         self._replication = item = self._queue.popleft()
         parent = commit.id if (commit := self._writer.confirmed.commit) else None
-        lineage = get_commit_lineage(commit)
+        lineage, holders = get_commit_lineage(commit), self._writer.confirmed.holders
         self._started_at = self._started_at if item.is_timed else self._host.now
 
         def handle_checksum(sha256: str) -> None:
             item.request = CopyRequest(
-                self._context.stage, item.id, sha256, (), item.block, parent, (), lineage=lineage
+                self._context.stage, item.id, sha256, (), item.block, parent, (), lineage=lineage, holders=holders
             )
             self.request_copies()
 
@@ -358,7 +358,7 @@ class Committer:
             return
         self._failed_at.pop(disk, None)
         replication.copies[result.host] = result.worker_id
-        replication.addresses.append(disk.address)
+        replication.addresses[result.host] = disk.address
         if (missing_count := self._get_spread().count_missing(replication.copies)) == 1:
             expected_seconds = max(now - self._started_at, *self._durations, self._plan.heartbeat_seconds)
             replication.late_at = now + expected_seconds

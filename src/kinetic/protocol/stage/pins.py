@@ -11,6 +11,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from kinetic.protocol.ledger import Ledger
+from kinetic.protocol.lineage import add_holders
 from kinetic.protocol.records import Commit, CommitRecord, StageState
 
 PIN_COUNT = 2  # the newest requests whose cuts stay pinned
@@ -36,7 +37,7 @@ def add_commit(stage: int, record: CommitRecord, commit: Commit, first_record: C
         needed_cuts = set(cuts)
     if record.common_cut is not None:
         needed_cuts |= {record.common_cut, *cuts[-1:]}
-    return replace(record, commit=commit, pins=_select_pins(pins, needed_cuts))
+    return replace(record, commit=commit, pins=_select_pins(pins, needed_cuts), holders=add_holders(record, commit))
 
 
 def release_unrequested_pins(
