@@ -295,3 +295,13 @@ These later changes await a review by someone else:
 | `simulation/test_forks.py` | The holder table also finds what a branch does. So the planted bug in the branches disables the table too, and three tests run with and without it. |
 | The `xfail` test of a restored leader | It passes in `unit/test_missed_versions.py`, where its records now come from `add_commit`. The same case with an emptied store is the new `xfail` test. |
 | `unit/test_record_index.py` | The same assertions, with `CommitIdSet` in place of packed integers. |
+
+A model that wrote none of them reviewed the tests that the fixes of bugs 880 to 885, 1066 and 1084 changed.
+
+| Test | Verdict |
+|---|---|
+| `test_staleness_pause_names_the_limit_and_the_stage_that_is_cut_off` | As strict, but its new state recorded a [break of `--json`](bugs/1380-undocumented-limit-in-status.md). It has its original assertion again, and one more. |
+| `test_page_shows_a_new_run_that_replaces_the_run_directory` | **Weaker:** the new run was renamed into place, so the page never saw an incomplete one. It is created in place again, and the test waits for the last stage's state. |
+| The three `xfail` tests of `test_status_gaps.py` | 880 and 881 are stricter: the same steps, with one more assertion and a lower bound. 1066 is stricter: it checks the reason's text and the stage at fault. |
+| `test_a_first_use_compiles_without_importing_numba` | Stricter. |
+| `test_replay_of_a_lead_after_a_failure_takes_no_time_from_lag` | **Weaker:** its tolerance had been raised from 1 s to 1.5 s, for two polls. The real cause was that the rollback of two unsaved batches restarted the idle timeout. With that fixed, the errors of lag and failures fell from 1.32 and 1.24 s to 0.58 and 0.50, and the tolerance is 1 s again. |

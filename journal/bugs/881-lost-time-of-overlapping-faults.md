@@ -7,6 +7,7 @@
   2. A stage that had run ahead replays its lead after a failure, without a step. That counted as its outage, although the later stages ran at full speed.
   3. A stage that showed lag just after another stage's outage was charged its whole wait as lag.
 - **Fix.** Outages share the time for which the last stage has stalled. They get more only if one stage claims more, or no slowdown explains it. The `Timekeeper` leaves out the replay and the wait. No record or message has changed.
+- **A later correction.** A rollback of unsaved batches restarted the timeout after which a replay is left out, which moved up to 1.5 s from lag to each such failure.
 - **Options, with numbers:** [lag-cost.md](../lag-cost.md#faults-that-overlap).
 - **Test.** The four tests that name the bug in `tests/simulation/test_lost_time.py`.
 - **Cost.** None expected, not measured.

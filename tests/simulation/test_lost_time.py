@@ -159,5 +159,4 @@ def test_replay_of_a_lead_after_a_failure_takes_no_time_from_lag():
     cluster.scheduler.call_later(8, cluster.start_process, machine)
     failure_seconds = 18 * (1 - measure_goodput(cluster, 18) / usual_rate)
     lost = compute_lost_time(cluster.plan, cluster.commit_records)
-    tolerance = cluster.plan.failure_timeout_seconds  # the stage needs two polls to see the later ones advance
-    assert (lost.lag_seconds, lost.failure_seconds) == pytest.approx((lag_seconds, failure_seconds), abs=tolerance)
+    assert (lost.lag_seconds, lost.failure_seconds) == pytest.approx((lag_seconds, failure_seconds), abs=1)

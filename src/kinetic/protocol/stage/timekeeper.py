@@ -28,6 +28,7 @@ class Timekeeper:
         self._has_polled = self._is_counting = self._is_stopped = False
         self._seconds, self._batch_count = 0.0, 0  # of the open interval, unless they are charged
         self._waited_seconds = 0.0  # the part of `_seconds` in which another stage has stalled this one
+        self._seconds_since_step = 0.0  # unlike `_idle_seconds`, not reset by a rollback
         self._ends_at = context.host.now + _INTERVAL_SECONDS_MIN
         previous = self.account.leader or context.member
         is_handover = previous != context.member and any(
@@ -69,6 +70,7 @@ class Timekeeper:
         account.leader, account.clock_seconds = self._context.member, account.clock_seconds + seconds
         account.applied_count += batch_count
         self._idle_seconds = 0.0 if batch_count else self._idle_seconds + seconds
+        self._seconds_since_step = 0.0 if batch_count > 0 else self._seconds_since_step + seconds
         self._hosts |= {item.report.member.slot: item.report.member.host for item in followers}
         if not self._is_counting or self._is_stopped or is_finished:
             # The first change of the count may be the loading of a checkpoint.
@@ -80,7 +82,8 @@ class Timekeeper:
         account.counted_batches += batch_count
         timeout = plan.failure_timeout_seconds
         is_chain_running = self._trailing_count < account.applied_count and now - self._trailed_at < timeout
-        if self._fault and self._fault[0] == "failure" and is_chain_running and seconds <= timeout < self._idle_seconds:
+        is_idle = not batch_count and seconds <= timeout < self._seconds_since_step
+        if self._fault and self._fault[0] == "failure" and is_chain_running and is_idle:
             return  # The stage replays the batches by which it leads, and later stages apply them.
         if self._is_first_interval and self._fault:  # It is charged to the previous leader.
             self._fault = ("failure", self._fault[1]) if seconds > timeout else self._fault
