@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import socket
 
 import pytest
 
@@ -25,14 +26,14 @@ class SoleHolder:
         self._name = job.run.read_workers()[worker_id].member.host
         self.command = machines[self._name]
 
-    def restart(self, function_name=None, *, is_enabled=True):
+    def restart(self, function_name=None, *, is_enabled=True, options=()):
         self.command.kill_group()
         if function_name:
             self.breakpoint = Breakpoint(self.job.directory, function_name)
             self.job.environment |= self.breakpoint.create_environment()
             if is_enabled:
                 self.breakpoint.enable()
-        self.command = self.job.start_worker(self._name)
+        self.command = self.job.start_worker(self._name, *options)
 
     def move_to_unused_directory(self):
         """Kill the machine, and give its disk the directory of a second process, which `restart` does not start."""
@@ -123,6 +124,16 @@ def test_machine_moves_the_copy_of_a_process_that_it_no_longer_starts(create_hol
     holder.wait_for_breakpoint()
     holder.command.process.terminate()
     holder.assert_evacuation_succeeds()
+
+
+def test_machine_moves_the_copy_of_an_unused_directory_whose_port_is_in_use(create_holder):
+    """Bug 1460."""
+    (holder := create_holder()).move_to_unused_directory()
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        holder.restart(f"{PACKAGE}.worker:load_identity", options=("--port", listener.getsockname()[1] - 1))
+        holder.wait_for_breakpoint()
+        holder.command.process.terminate()
+        holder.assert_evacuation_succeeds()
 
 
 def test_machine_fails_if_a_second_sigterm_interrupts_its_evacuation(create_holder):

@@ -184,7 +184,7 @@ class Worker:
         try:
             await driver.network.listen(spec.bind_host, spec.port or self._identity.port, spec.advertised_host)
         except ConfigError:
-            if spec.port:
+            if spec.port and not spec.is_leaving:  # An unused directory's port may belong to another program by now.
                 raise
             await driver.network.listen(spec.bind_host, 0, spec.advertised_host)
 
