@@ -305,3 +305,10 @@ A model that wrote none of them reviewed the tests that the fixes of bugs 880 to
 | The three `xfail` tests of `test_status_gaps.py` | 880 and 881 are stricter: the same steps, with one more assertion and a lower bound. 1066 is stricter: it checks the reason's text and the stage at fault. |
 | `test_a_first_use_compiles_without_importing_numba` | Stricter. |
 | `test_replay_of_a_lead_after_a_failure_takes_no_time_from_lag` | **Weaker:** its tolerance had been raised from 1 s to 1.5 s, for two polls. The real cause was that the rollback of two unsaved batches restarted the idle timeout. With that fixed, the errors of lag and failures fell from 1.32 and 1.24 s to 0.58 and 0.50, and the tolerance is 1 s again. |
+
+A model that wrote none of them reviewed the test lines of the fixes of bugs 1200 to 1204, 1240 and 1241. The others only add tests.
+
+| Test | Verdict |
+|---|---|
+| `lose_power` in `simulation/test_rollbacks.py` (1200) | As strict. Its new parameter is off for the earlier callers, and then it draws no random number and runs no event. |
+| The imports and the docstring of `unit/test_worker_log.py` (1202) | As strict. The earlier test is unchanged. |
