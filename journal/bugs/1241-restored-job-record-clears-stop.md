@@ -8,7 +8,7 @@ The machines then started, and trained. With a snapshot from after that resume, 
 **Cause.** A machine that restores a later job record also clears the stop, since that usually precedes the resume (bug 812). It could not tell a new stop from the snapshot's.
 
 **Fix.** In an untrusted store, `kinetic stop` first writes a key with its `stop_count` and etcd's process id. No restore can bring that key into another process.
-A machine keeps a stop that has this key, and confirms it for the job record that it restores.
+A machine keeps a stop that has this key, and confirms it for the job record that it restores. [Bug 1461](1461-second-restart-of-etcd-clears-stop.md) has since replaced the key.
 
 **Rejected.** The key of `confirm_stop`: the roster's machines write it too, and it names one resume, whereas several machines may restore later and later ones.
 

@@ -215,8 +215,11 @@ def test_machine_that_has_missed_a_resume_confirms_no_restored_stop(create_clust
     assert_job_continues(job, saved_records)
 
 
-def test_stop_after_a_restore_of_etcd_outlasts_the_resume_that_a_machine_restores(create_cluster_job, etcd, tmp_path):
-    """Bug 1241."""
+@pytest.mark.parametrize("restarts_etcd", [False, True])
+def test_stop_after_a_restore_of_etcd_outlasts_the_resume_that_a_machine_restores(
+    create_cluster_job, etcd, tmp_path, restarts_etcd
+):
+    """Bugs 1241 and 1461."""
     job = create_cluster_job({"cluster.replicas": 1})
     wait_for_roster(job, machines := start_machines(job, "ab"))
     saved_records = stop_job(job, machines)
@@ -227,12 +230,36 @@ def test_stop_after_a_restore_of_etcd_outlasts_the_resume_that_a_machine_restore
     machine.kill_group()
     etcd.replace_data(snapshot)
     api.stop_run(job.job_file)
+    if restarts_etcd:
+        etcd.replace_data(etcd.save_data(tmp_path / "stopped"))
     machine = job.start_worker("a")
     wait_until(lambda: read_job(job.run.store)[0].resume_id == resume_id, machine.read_output)
     assert job.run.read_control().is_stopped and machine.wait_for_exit() == 0
     assert api.get_status(job.job_file).state == "stopped"
     api.resume_run(job.job_file)
     start_machines(job, "ab")
+    assert_job_continues(job, saved_records)
+
+
+def test_stop_in_a_restarted_etcd_does_not_return_with_a_snapshot_after_two_resumes(create_cluster_job, etcd, tmp_path):
+    job = create_cluster_job({"cluster.replicas": 1})
+    wait_for_roster(job, machines := start_machines(job, "ab"))
+    saved_records = stop_job(job, machines)
+    etcd.replace_data(etcd.save_data(tmp_path / "restarted"))
+    api.stop_run(job.job_file)
+    snapshot = etcd.save_data(tmp_path / "snapshot")
+    api.resume_run(job.job_file)
+    api.stop_run(job.job_file)
+    api.resume_run(job.job_file)
+    machine = job.start_worker("a")
+    wait_until(lambda: len({path.read_bytes() for path in job.directory.glob("**/job.json")}) == 2, machine.read_output)
+    resume_id = read_job(job.run.store)[0].resume_id
+    machine.kill_group()
+    etcd.replace_data(snapshot)
+    machine = job.start_worker("a")
+    wait_until(lambda: read_job(job.run.store)[0].resume_id == resume_id, machine.read_output)
+    assert not job.run.read_control().is_stopped
+    job.start_worker("b")
     assert_job_continues(job, saved_records)
 
 

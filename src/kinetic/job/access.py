@@ -1,6 +1,7 @@
 """How a process reaches a run: its store, and the credentials of its links."""
 
 import os
+import secrets
 from collections.abc import Callable
 from pathlib import Path
 
@@ -24,6 +25,7 @@ from kinetic.storage.transfer import TransferMessage
 STORE_NAME = "store"
 SECRET_NAME = "secret"
 WORKERS_NAME = "workers"
+_STOP_ID_PREFIX = "stops/"
 _FAILURE_PART_LENGTH = 16_000  # characters kept from each end of a failure's text
 
 
@@ -89,6 +91,15 @@ def update_control(store: Store, update: Callable[[Control], Control]) -> Contro
             updated = replace(updated, failure=_truncate_failure(updated.failure))
         if updated == control or store.swap_record(CONTROL_KEY, revision, _encode_control(updated)):
             return updated
+
+
+def add_stop_id(store: Store) -> None:
+    """Record a request to stop, so that a job record shows whether its resume has followed that request."""
+    store.swap_record(_STOP_ID_PREFIX + secrets.token_hex(8), 0, b"1")
+
+
+def read_stop_ids(store: Store) -> set[str]:
+    return {key.removeprefix(_STOP_ID_PREFIX) for key in store.list_records(_STOP_ID_PREFIX)}
 
 
 def _encode_control(control: Control) -> bytes:

@@ -118,14 +118,6 @@ class FencedStore:
     def is_stop_confirmed(self, resume_id: str) -> bool:
         return self.unfenced.share_process_key(self._get_stop_prefix(resume_id), asks_all=False)
 
-    def record_stop_request(self, stop_count: int) -> None:
-        """Mark the request that raises `Control.stop_count` to `stop_count` as later than any restore of the store."""
-        if not self.check_trust():
-            self._send_request(partial(self.unfenced.add_process_key, self._get_stop_request_prefix(stop_count)))
-
-    def has_stop_request(self, stop_count: int) -> bool:
-        return self.unfenced.share_process_key(self._get_stop_request_prefix(stop_count), asks_all=False)
-
     def compact_history(self) -> None:
         self.unfenced.compact_history()
 
@@ -134,9 +126,6 @@ class FencedStore:
 
     def _get_stop_prefix(self, resume_id: str) -> str:
         return f"{self._trust_prefix}stops/{resume_id}/"
-
-    def _get_stop_request_prefix(self, stop_count: int) -> str:
-        return f"{self._trust_prefix}stop-requests/{stop_count}/"
 
     def _send_request(self, request: Callable[..., T]) -> T:
         was_rejected = False

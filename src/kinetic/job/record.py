@@ -124,6 +124,7 @@ class Job(Struct, frozen=True, kw_only=True):
     model_profile: ModelProfile = ModelProfile()
     spill_threshold_bytes: int | None = None
     earlier_limits: tuple[EarlierLimit, ...] = ()  # oldest first
+    ended_stop_ids: tuple[str, ...] = ()  # of the requests to an untrusted store that preceded the last resume
 
     def has_initial_weights(self) -> bool:
         """Return whether `model.initial_weights` names the file from which the run was started."""

@@ -14,7 +14,7 @@ from kinetic.backends.probe_record import ModelChangedError, describe_changed_st
 from kinetic.backends.signature import describe_profile_changes
 from kinetic.config import JobConfig, list_differences
 from kinetic.errors import ConfigError, DataError, KineticError
-from kinetic.job.access import read_control, update_control
+from kinetic.job.access import read_control, read_stop_ids, update_control
 from kinetic.job.evaluation import create_initial_parameters
 from kinetic.job.fenced_store import get_trust_prefix
 from kinetic.job.initial_weights import describe_missing_file
@@ -250,6 +250,9 @@ def resume_job(store: Store, job: Job, revision: int, stop_count: int = 0) -> Jo
         job = replace(job, model_profile=replace(job.model_profile, unverified_commit_ids=_read_commit_ids(store, job)))
     resumed_at = max(time.time(), stored.resumed_at + 1 if stored else 0.0)
     job = replace(job, resume_id=secrets.token_hex(8), resumed_at=resumed_at, earlier_limits=limits)
+    job = replace(
+        job, ended_stop_ids=tuple(sorted(read_stop_ids(store).union(stored.ended_stop_ids if stored else ())))
+    )
     if stored and job.config.cluster.store and job.plan.replica_count < stored.plan.replica_count:
         logger.warning("%s", _describe_required_disks(store, job))  # Once it is stored, a retry sees no change.
     if not store.swap_record(JOB_KEY, revision, encode_job(job)):

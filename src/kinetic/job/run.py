@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from kinetic.config import JobConfig, load_config
 from kinetic.errors import ConfigError, JobNotStartedError, StoreUnavailableError
 from kinetic.interfaces import Tensors
-from kinetic.job.access import STORE_NAME, WORKERS_NAME, Access, read_control, update_control
+from kinetic.job.access import STORE_NAME, WORKERS_NAME, Access, add_stop_id, read_control, update_control
 from kinetic.job.fenced_store import FencedStore
 from kinetic.job.record import Job, list_import_paths, read_job, require_same_credentials
 from kinetic.job.record_fetch import BlockFetcher
@@ -135,11 +135,9 @@ class Run:
         )
 
     def request_stop(self) -> None:
-        def add_stop(control: Control) -> Control:
-            self.store.record_stop_request(control.stop_count + 1)  # First, so that no worker clears the stop.
-            return replace(control, is_stopped=True, stop_count=control.stop_count + 1)
-
-        update_control(self.store, add_stop)
+        if not (self.access.run_directory or self.store.check_trust()):
+            add_stop_id(self.store)  # First, so that no worker clears the stop.
+        update_control(self.store, lambda control: replace(control, is_stopped=True, stop_count=control.stop_count + 1))
         self.store.confirm_stop(self.job.resume_id)
 
     def is_complete(self, commit_records: Mapping[int, CommitRecord]) -> bool:

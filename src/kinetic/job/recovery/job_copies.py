@@ -11,7 +11,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from kinetic.errors import DataError, FencedError
-from kinetic.job.access import update_control
+from kinetic.job.access import read_stop_ids, update_control
 from kinetic.job.fenced_store import FencedStore, treat_rejection_as_outage
 from kinetic.job.record import Job, decode_job, read_job
 from kinetic.job.recovery.rollback import read_roster
@@ -75,16 +75,16 @@ def restore_job_record(
         if stored:  # First, or a process could read the resume's job record with the stop that preceded it.
             with suppress(FencedError):  # The job record has changed, so the swap fails too.
                 store = FencedStore(unfenced_store, stored, is_worker=True)
-                if update_control(store, partial(_clear_earlier_stop, store if store_url else None)).is_stopped:
+                if update_control(store, partial(_clear_earlier_stop, store, copies[newest])).is_stopped:
                     store.confirm_stop(copies[newest].resume_id)
         if unfenced_store.swap_record(JOB_KEY, revision, newest):
             logger.warning("The store had lost the job record or its last resume, which a data directory has restored.")
             return
 
 
-def _clear_earlier_stop(cluster_store: FencedStore | None, control: Control) -> Control:
-    """Keep only a stop that the operator has requested since the restore of a cluster's store."""
-    is_stopped = bool(control.is_stopped and cluster_store and cluster_store.has_stop_request(control.stop_count))
+def _clear_earlier_stop(store: Store, job: Job, control: Control) -> Control:
+    """Keep only a stop that the operator has requested after the last resume of `job`."""
+    is_stopped = control.is_stopped and not read_stop_ids(store).issubset(job.ended_stop_ids)
     return replace(control, is_stopped=is_stopped, failure=None)
 
 
