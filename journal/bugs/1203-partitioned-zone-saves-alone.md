@@ -11,6 +11,7 @@ The loss of that zone would then have lost saved steps. Release 0.4.0 saved noth
 
 **Rejected, without a run.** The roster could refuse a single zone while another zone's workers write to the store. The protocol does not read their slots, and a cut-off spare would block a lone zone.
 
-**Test.** `test_zone_that_is_cut_off_loses_its_stages_only_to_two_others`. Three zones that are all cut off from each other were not tried.
+**Test.** `test_zone_that_is_cut_off_loses_its_stages_only_to_two_others`. A second tester saw no save in 70 s of a partition of 6 x 1 on real workers, and none with three zones that were all cut off from each other (3 x 3, two simulated seeds).
 
-**Cost.** A partition of two zones stops the saves until it ends, as in 0.4.0. A cut-off leader of a zone's only stage is replaced by the slower rule for isolated leaders; not measured.
+**Cost.** A partition of two zones stops the saves until it ends, as in 0.4.0. A cut-off leader of a zone's only stage is replaced by slower rules. In one run each on an overloaded machine,
+the longest gap between saves was 12 s at 2 x 3 with the leader and one follower cut off, and 30 s at 2 x 1 with four spares, one of which took the slot. Neither was run before the fix.
