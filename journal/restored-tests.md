@@ -252,6 +252,7 @@ A model that wrote none of them reviewed the tests that the fixes of bugs 600, 1
 A model that did not write it checked the change to `test_three_hosts_take_turns_with_the_steps_of_a_slow_stage_whose_step_is_one_batch`, which keeps its bound of 0.84 and its count of hosts, and measures 10 and 20 s instead of 3 and 5.
 The old test was wrong, since one step moved its ratio by 0.008 and four consecutive intervals of 5 s give 0.855, 0.839, 0.839 and 0.855, on both sides of the bound.
 The new one is as strict for the lasting rate (0.847, against 0.730 with `_ALTERNATING_COUNT = 1`, which leaves two hosts), and although a loss in the first 5 s alone now weighs a quarter as much, one of 4 steps still fails it.
+A second reviewer found it weaker, since a slower takeover could pass, so it now also requires 0.84 in the first 5 s. The old test required more than 0.84 there, which is one step more.
 
 A model that wrote none of them reviewed the tests that the fixes of bugs 48, 352, 960, 1063, 1064 and 1068 changed.
 

@@ -248,7 +248,9 @@ def test_three_hosts_take_turns_with_the_steps_of_a_slow_stage_whose_step_is_one
     scale_slowdown(cluster, 2, 6)
     run_for(cluster, 3)
     assert [host.node.batch_share > 0 for host in list_active_standbys(cluster)] == [True] * 3
-    assert measure_goodput(cluster, 20) > 0.84 * goodput  # 0.80 with one host
+    first_goodput, later_goodput = measure_goodput(cluster, 5), measure_goodput(cluster, 15)
+    assert first_goodput >= 0.84 * goodput  # a slow takeover shows only here
+    assert (first_goodput + 3 * later_goodput) / 4 > 0.84 * goodput  # 0.80 with one host
 
 
 def test_each_batch_to_or_from_hosts_that_take_turns_is_acknowledged_at_once():

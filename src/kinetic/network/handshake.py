@@ -16,7 +16,7 @@ import msgspec
 
 from kinetic.network.framing import PeerError
 
-WIRE_VERSION = 8
+WIRE_VERSION = 9
 HANDSHAKE_FRAME_BYTES_MAX = 1024
 _NONCE_BYTES = 16
 
