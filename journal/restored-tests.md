@@ -313,3 +313,12 @@ A model that wrote none of them reviewed the test lines of the fixes of bugs 120
 |---|---|
 | `lose_power` in `simulation/test_rollbacks.py` (1200) | As strict. Its new parameter is off for the earlier callers, and then it draws no random number and runs no event. |
 | The imports and the docstring of `unit/test_worker_log.py` (1202) | As strict. The earlier test is unchanged. |
+
+A model that wrote none of them reviewed the test changes of 827d3bbe to 70ea31eb, for bugs 162, 448, 1110, 1420 and 1421, by reading them and by changing the product.
+
+| Test | Verdict |
+|---|---|
+| `known_bugs/test_scheduler_replay.py` | Still **weaker** than the original, which compared the rate with its formula. Both sides of the new comparison use Kinetic's replay, so it passed with a replay that skips a step. It now also asserts the formula. |
+| `test_prepare_alignment.py` | Stricter: only additions. The test of bug 1421 fails without the estimate, and with a tolerance of 0.9. |
+| `test_pytorch_garbage.py` | Stricter. It keeps the product's interval between reads, and fails if that is 0.2 s. |
+| `test_extra_input_padding.py` | Stricter: no program or expected value changed. Five of the seven new programs fail with the previous trial. The `xfail` of bug 1423 is strict. |

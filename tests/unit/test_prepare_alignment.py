@@ -202,6 +202,22 @@ def test_complete_stream_is_valid_with_a_duration_that_was_estimated_from_its_bi
         read_samples(Clip("row", path, stated_seconds=seconds), 44100)
 
 
+def test_complete_mp3_with_a_large_tag_is_valid_with_the_duration_of_libsndfile(tmp_path):
+    """Bug 1502. The ID3v2 tag has 65,536 bytes, as with a cover picture."""
+    samples, path = generate_tones(10, 44100), tmp_path / "a.mp3"
+    soundfile.write(path, samples, 44100, bitrate_mode="CONSTANT", compression_level=0.9)
+    data = path.read_bytes()
+    with av.open(path) as container:
+        offsets = [packet.pos for packet in container.demux() if packet.size]
+    tag = b"ID3\3\0\0\0\4\0\0" + bytes(1 << 16)
+    path.write_bytes(tag + data[offsets[0] :])
+    seconds = soundfile.info(path).duration
+    assert seconds > 15 and len(read_samples(Clip("row", path, stated_seconds=seconds), 44100)) >= len(samples)
+    path.write_bytes(tag + data[offsets[0] : offsets[len(offsets) * 2 // 3]])
+    with pytest.raises(InvalidClipError, match="its row's duration"):
+        read_samples(Clip("row", path, stated_seconds=seconds), 44100)
+
+
 @pytest.mark.parametrize(("suffix", "codec", "packet_bytes"), RAW_STREAMS)
 def test_stream_that_is_cut_between_frames_gives_the_samples_of_a_plain_decoder(tmp_path, suffix, codec, packet_bytes):
     write_recording(path := tmp_path / f"a.{suffix}", codec, 48000)

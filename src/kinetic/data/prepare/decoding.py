@@ -511,14 +511,14 @@ def _is_estimated_duration(clip: Clip) -> bool:
     """Return whether a tool would estimate `clip.stated_seconds` from the size of the file as it is now.
 
     FFmpeg divides it by the bit rate of the first frames, and libsndfile by that of the first one. After leading
-    silence in a stream with a variable bit rate, either result is far too long.
+    silence in a stream with a variable bit rate, either result is far too long. libsndfile also counts the bytes of
+    an ID3v2 tag.
     """
     with _open_audio(clip) as container:
         estimates, packet = [(container.duration or 0) / av.time_base], next(container.demux(audio=0))
         if _get_demuxer(container) in _COUNTED_DEMUXERS and packet.size and packet.duration and packet.time_base:
-            estimates.append(
-                ((container.size or 0) - (packet.pos or 0)) / packet.size * float(packet.duration * packet.time_base)
-            )
+            seconds_per_byte = float(packet.duration * packet.time_base) / packet.size
+            estimates += [((container.size or 0) - offset) * seconds_per_byte for offset in (0, packet.pos or 0)]
     return any(
         math.isclose(clip.stated_seconds, item, rel_tol=_ESTIMATE_TOLERANCE, abs_tol=_STATED_EXCESS_SECONDS_MAX)
         for item in estimates

@@ -33,11 +33,12 @@ _STATEFUL_REMEDY = (
 
 
 def check_updater(
-    create_updater: UpdaterFactory, model_parameters: Mapping[str, nn.Parameter], model: nn.Module
+    create_updater: UpdaterFactory, model_parameters: Mapping[str, nn.Parameter], model: nn.Module, *, is_new_job: bool
 ) -> TorchUpdater:
     """Refuse optimizers that would behave differently on `model_parameters`, or after a change of leader.
 
-    Return an updater with weights of 0.
+    Return an updater with weights of 0. Later values of a hook's counters are tried only if `is_new_job`, because
+    the hook may then overwrite a file that it saved during the job.
     """
     layout = create_layout(model_parameters)
     # The zero pages of these buffers are never touched, so they take no memory.
@@ -51,11 +52,11 @@ def check_updater(
     has_own_code = any(has_attached_code(item) or _refers_to_model(item, model) for item in updater.optimizers)
     if has_own_code or updater.options.owns_learning_rate or updater.stateful:
         weights = layout.join_tensors({name: item.numpy(force=True) for name, item in model_parameters.items()})
-        _check_failover(create_updater, weights, model)
+        _check_failover(create_updater, weights, model, is_new_job=is_new_job)
     return updater
 
 
-def _check_failover(create_updater: UpdaterFactory, weights: Array, model: nn.Module) -> None:
+def _check_failover(create_updater: UpdaterFactory, weights: Array, model: nn.Module, *, is_new_job: bool) -> None:
     """Require that new optimizers that load the saved state make the same steps as those that saved it."""
     gradient, increments = np.zeros_like(weights), list[Counts]()
 
@@ -86,7 +87,7 @@ def _check_failover(create_updater: UpdaterFactory, weights: Array, model: nn.Mo
             f"its step depends on variables that are not saved: after {_SAVED_STEP_COUNT} trial steps, a new optimizer "
             f"that loads the saved state continues with {difference}. {_STATEFUL_REMEDY}"
         )
-    if len(steps) == _TRIAL_STEP_COUNT:
+    if is_new_job and len(steps) == _TRIAL_STEP_COUNT:
         steady = dict(increments[1].items() & increments[2].items())
         del updater, state, expected_weights
         if steady and (names := list_effective_counters(create_updater, saved_weights, steady)):

@@ -4,14 +4,16 @@ import inspect
 import itertools
 import math
 import zlib
+from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 
 import numpy as np
+from torch import Tensor, nn
 
 from kinetic.backends.pytorch.optimizers.factory import has_attached_code
 from kinetic.backends.pytorch.optimizers.updater import TorchUpdater
-from kinetic.backends.pytorch.torch_internals import list_step_hooks
+from kinetic.backends.pytorch.torch_internals import list_step_hooks, tree_leaves
 from kinetic.backends.pytorch.validation.fingerprint import compute_fingerprint, measure_distance
 from kinetic.backends.pytorch.validation.layer_counters import (
     Counts,
@@ -129,16 +131,40 @@ def _measure_steps(create_updater: UpdaterFactory, size: int) -> list[list[float
 
 
 def record_hooks(create_updater: UpdaterFactory, size: int) -> HookRecord | None:
-    """The record omits the values that a step or another call of the factory changes, such as counters and clocks."""
+    """The record omits the values that another call of the factory changes, such as clocks.
 
-    def list_checksums() -> list[int]:
-        return list_hook_checksums(create_updater(np.zeros(size, np.float32), np.zeros(size, np.float32)))
+    There is none if the hooks may change state that outlives their optimizer, such as a global moving average, because
+    the trial steps of `has_edited_hooks` would corrupt that state in a worker.
+    """
+
+    def create_empty_updater() -> TorchUpdater:
+        return create_updater(np.zeros(size, np.float32), np.zeros(size, np.float32))
 
     with suppress(Exception):  # Drawn weights may be invalid.
-        if checksums := list_checksums():
-            fingerprints, later = _measure_steps(create_updater, size), set(list_checksums())
-            return HookRecord([item for item in checksums if item in later][:_CHECKSUM_COUNT_MAX], fingerprints)
+        if not (checksums := list_hook_checksums(first := create_empty_updater())):
+            return None
+        first_tensors, first_lengths = _list_tensors(first), _list_lengths(first)
+        second = create_empty_updater()
+        if first_tensors.keys() & _list_tensors(second).keys():
+            return None
+        repeated = set(list_hook_checksums(second))
+        checksums = [item for item in checksums if item in repeated]
+        del first, first_tensors, second
+        fingerprints, later = _measure_steps(create_updater, size), create_empty_updater()
+        if set(checksums) <= set(list_hook_checksums(later)) and first_lengths == _list_lengths(later):
+            return HookRecord(checksums[:_CHECKSUM_COUNT_MAX], fingerprints)
     return None
+
+
+def _list_tensors(updater: TorchUpdater) -> dict[int, object]:
+    """Return the tensors, arrays and modules that the hooks refer to, by id."""
+    values = tree_leaves([item.get_value() for item in find_hook_variables(updater).values()])
+    return {id(item): item for item in values if issubclass(type(item), Tensor | np.ndarray | nn.Module)}
+
+
+def _list_lengths(updater: TorchUpdater) -> dict[str, int]:
+    values = {key: item.get_value() for key, item in find_hook_variables(updater).items()}
+    return {key: len(value) for key, value in values.items() if issubclass(type(value), dict | list | deque | set)}
 
 
 def has_edited_hooks(create_updater: UpdaterFactory, size: int, record: HookRecord) -> bool:

@@ -305,7 +305,9 @@ class ModelValidator:
             has_post_hooks = False
             if create_updater := builder.get_updater_factory(options, trainable):
                 with report_user_errors(f"Pipeline.create_optimizer or create_scheduler, for stage {stage},"):
-                    updater = check_updater(create_updater, trainable, get_unsplit_model(pipeline))
+                    updater = check_updater(
+                        create_updater, trainable, get_unsplit_model(pipeline), is_new_job=not self._previous
+                    )
                 optimizer_names = [type(item).__name__ for item in updater.optimizers]
                 signatures[stage] = replace(signatures[stage], is_scale_invariant=updater.is_scale_invariant)
                 has_hooks |= any(map(has_attached_code, updater.optimizers))
