@@ -86,3 +86,25 @@ def test_growth_without_cycles_causes_few_full_collections(monkeypatch):
         monkeypatch.setattr(garbage, "_read_resident_bytes", lambda index=index: index << 30)
         collector.collect_cycles()
     assert generations.count(2) == 3
+
+
+def test_heap_is_trimmed_after_futile_collections_only_once_cycles_appear(monkeypatch):
+    """Bug 1503. Each pass touches 1 GiB of the heap, which stays resident until it is trimmed."""
+
+    def trim_heap():
+        memory.bytes, memory.trim_count = 0, memory.trim_count + 1
+
+    def run_passes(object_count):
+        monkeypatch.setattr(gc, "collect", lambda generation=2: object_count)
+        for _ in range(20):
+            memory.bytes += 1 << 30
+            collector.collect_cycles()
+        return memory.trim_count
+
+    collector, memory = garbage.GarbageCollector(), SimpleNamespace(bytes=0, trim_count=0)
+    monkeypatch.setattr(garbage, "_read_resident_bytes", lambda: memory.bytes)
+    monkeypatch.setattr(garbage, "release_free_memory", trim_heap)
+    times = (2.0 * index for index in range(1000))  # Each pass is longer than the interval.
+    monkeypatch.setattr(garbage, "time", SimpleNamespace(monotonic=times.__next__, thread_time=float))
+    assert run_passes(object_count=0) == 6
+    assert run_passes(object_count=5) > 6

@@ -37,7 +37,12 @@ class GarbageCollector:
         self._next_read_at = now + _READ_INTERVAL_SECONDS
         start_seconds, resident_bytes = time.thread_time(), _read_resident_bytes()
         self._resident_bytes = min(self._resident_bytes, resident_bytes)
-        if resident_bytes > self._resident_bytes + _GROWTH_BYTES_MIN:
+        has_grown = resident_bytes > self._resident_bytes + _GROWTH_BYTES_MIN
+        if has_grown and self._futile_count >= _FUTILE_COUNT_MAX and not self._is_leaking:
+            self._collect_all(releases_memory=False)  # Trimmed pages would fault in again, and count as new growth.
+            if self._is_leaking:
+                self._resident_bytes = 0  # so that the next check measures what the cycles hold
+        elif has_grown:
             release_free_memory()  # so that the resident size shows what the collection frees
             resident_bytes = _read_resident_bytes()
             self._collect_all(releases_memory=True)
