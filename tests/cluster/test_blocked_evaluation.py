@@ -4,12 +4,17 @@ import json
 import time
 
 import pytest
+from msgspec.structs import replace
 
 from kinetic import api
+from kinetic.errors import TrainingError
+from kinetic.job import user_process
+from kinetic.job.access import update_control
 from kinetic.monitor.outputs.log import LOG_NAME
+from kinetic.monitor.outputs.progress import ProgressDisplay
 from kinetic.training import service
 from kinetic.training.selection import CheckpointSelector
-from tests.cluster.support import wait_until
+from tests.cluster.support import TIMEOUT_SECONDS, wait_until
 from tests.cluster.test_output_directory import DATA_SOURCE, SETTINGS
 
 BLOCKING_SOURCE = """
@@ -41,6 +46,57 @@ def test_final_checkpoint_does_not_wait_for_an_evaluation(job):
     assert job.final_directory.exists()
     (job.directory / "is_blocked").unlink()
     assert training.wait_for_exit() == 0, training.read_output()
+
+
+HANGING_SOURCE = """
+import time, traceback
+from pathlib import Path
+from torch import nn
+
+class HangingLinear(nn.Linear):
+    def forward(self, inputs):
+        names, directory = {{frame.name for frame in traceback.extract_stack()}}, Path(__file__).parent
+        if {function!r} in names and (directory / "run").exists() and not (directory / "has_returned").exists():
+            (directory / "has_blocked").touch()
+            time.sleep({seconds})
+            (directory / "has_returned").touch()
+        return super().forward(inputs)
+
+def build_model(feature_count, class_count):
+    return [HangingLinear(feature_count, class_count)]
+"""
+
+
+def create_hanging_job(create_job, monkeypatch, function, *arguments):
+    """Return a job whose model blocks in the calls of `function` after its start, for as long as a test may take."""
+    pytest.importorskip("torch")
+    monkeypatch.setattr(user_process, "_CALL_TIMEOUTS", 8, raising=False)
+    settings = SETTINGS | {"model.stages": 1, "model.factory": "recipe:build_model", "monitor.checkpoint_seconds": 0.2}
+    job = create_job(settings | {"predictor.drift_monitor": False}, *arguments)
+    (job.directory / "recipe.py").write_text(HANGING_SOURCE.format(function=function, seconds=TIMEOUT_SECONDS))
+    return job
+
+
+def test_failure_is_reported_although_every_evaluation_blocks(create_job, monkeypatch):
+    """Bug 1300."""
+    job = create_hanging_job(create_job, monkeypatch, "_evaluate_parameters")
+
+    def fail_job(run):
+        if (job.directory / "has_blocked").exists() and list(job.final_directory.parent.glob("periodic-*")):
+            update_control(run.store, lambda control: replace(control, failure="stage 0: an injected failure"))
+
+    with pytest.raises(TrainingError, match="an injected failure"):
+        api.train_model(job.job_file, job.run_directory, on_poll=fail_job)
+    assert not (job.directory / "has_returned").exists()
+    assert "has not returned for" in (job.run_directory / LOG_NAME).read_text()
+
+
+def test_job_is_followed_and_evaluated_although_the_pass_for_its_summary_blocks(create_job, monkeypatch):
+    """Bug 1300."""
+    job = create_hanging_job(create_job, monkeypatch, "measure_footprints", 200)
+    path = api.train_model(job.job_file, job.run_directory, on_start=ProgressDisplay().print_summary)
+    assert path == job.final_directory and "Final: held-out" in (job.run_directory / LOG_NAME).read_text()
+    assert (job.directory / "has_blocked").exists() and not (job.directory / "has_returned").exists()
 
 
 def test_restarts_before_the_first_score_do_not_suspend_retention(job):

@@ -2,6 +2,7 @@
 
 import importlib
 import logging
+import math
 import os
 import pkgutil
 import subprocess
@@ -18,7 +19,7 @@ import pytest
 from kinetic.errors import ConfigError, KineticError
 from kinetic.job.model_sources import compute_source_digests
 from kinetic.job.user_modules import activate_import_paths, import_object
-from kinetic.job.user_process import UserProcess
+from kinetic.job.user_process import _CALL_TIMEOUTS, UserProcess
 from tests.cluster.support import wait_until
 
 SCRIPT = """
@@ -69,6 +70,21 @@ def test_a_process_that_has_crashed_is_replaced_by_one_with_the_same_sources(pro
     with pytest.raises(KineticError, match="has ended: exit code 7"):
         process.call_function(partial(os._exit, 7))
     assert read_value() == 1
+
+
+def test_timeout_counts_from_the_last_progress_and_fails_later_calls_until_it_is_reset(process, tmp_path, monkeypatch):
+    source = "import time\ndef run(on_wait):\n    for _ in range(80):\n        on_wait()\n        time.sleep(0.1)"
+    (tmp_path / "timed_recipe.py").write_text(source)
+    monkeypatch.syspath_prepend(tmp_path)
+    run_source(process, "import timed_recipe")
+    process.limit_calls(6 / _CALL_TIMEOUTS)
+    process.call_function(pkgutil.resolve_name("timed_recipe:run"), lambda: None)
+    process.limit_calls(0.2 / _CALL_TIMEOUTS)
+    for source in ("import time; time.sleep(60)", "pass"):
+        with pytest.raises(KineticError, match=r"has not returned for 0\.2 s"):
+            run_source(process, source)
+    process.limit_calls(math.inf)
+    run_source(process, "import time; time.sleep(0.5)")
 
 
 def test_only_the_users_modules_have_a_snapshot(process, tmp_path, monkeypatch):

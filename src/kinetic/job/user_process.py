@@ -5,11 +5,13 @@ validates the job and then evaluates it, so PyTorch and the user's libraries are
 """
 
 import logging
+import math
 import os
 import signal
 import subprocess
 import sys
 import threading
+import time
 import traceback
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -45,6 +47,8 @@ _COMMAND = f"from {__name__} import serve_calls; serve_calls()"  # `-m` would de
 _LIMIT_NAME = "KINETIC_CALLER_THREADS"
 _POLL_SECONDS = 0.1
 _EXIT_SECONDS = 3.0  # for the user's exit handlers
+_PROGRESS_SECONDS = 1.0  # the least time between two progress messages of a call
+_CALL_TIMEOUTS = 400  # the failure timeouts that a worker has to build its model, which a call may have to do too
 
 
 def count_threads() -> int:
@@ -72,16 +76,25 @@ class UserProcess:
         self._child: tuple[subprocess.Popen[bytes], Connection] | None = None
         self._lock = threading.Lock()  # held during a call
         self._parent_thread = ThreadPoolExecutor(1)  # The process dies with the thread that started it.
+        self._timeout_seconds, self._has_timed_out = math.inf, False
+
+    def limit_calls(self, failure_timeout_seconds: float) -> None:
+        """Kill the running or a later call once it has made no progress for `_CALL_TIMEOUTS` failure timeouts.
+
+        That call raises `KineticError`, and so does each further one. Calling `on_wait` is progress. `math.inf` resets.
+        """
+        self._timeout_seconds, self._has_timed_out = _CALL_TIMEOUTS * failure_timeout_seconds, False
 
     def call_function(self, function: Callable[..., T], on_wait: Callable[[], None] | None = None) -> T:
         """`on_wait` may raise to cancel. With it, `function` gets an argument `on_wait` that then raises too."""
         with self._lock:
             if on_wait:
                 on_wait()
+            self._check_timeout(0.0)
             process, connection = self._child = self._child or self._parent_thread.submit(self._start_process).result()
             try:
                 connection.send((function, on_wait is not None))
-                reply, cancellation = _receive_reply(connection, on_wait)
+                reply, cancellation = _receive_reply(connection, on_wait, self._check_timeout)
             except BaseException as error:
                 self._child = None
                 _stop_process(process, connection, 1.0 if isinstance(error, EOFError | ConnectionError) else 0.0)
@@ -110,6 +123,11 @@ class UserProcess:
         finally:
             self._lock.release()
 
+    def _check_timeout(self, silent_seconds: float) -> None:
+        self._has_timed_out |= silent_seconds > self._timeout_seconds
+        if self._has_timed_out:
+            raise KineticError(f"a call of the job's model or data has not returned for {self._timeout_seconds:g} s")
+
     def _start_process(self) -> tuple["subprocess.Popen[bytes]", Connection]:
         connection, child_connection = Pipe()
         with child_connection:
@@ -129,16 +147,23 @@ class UserProcess:
         return process, connection
 
 
-def _receive_reply(connection: Connection, on_wait: Callable[[], None] | None) -> tuple[_Reply, BaseException | None]:
+def _receive_reply(
+    connection: Connection, on_wait: Callable[[], None] | None, check_timeout: Callable[[float], None]
+) -> tuple[_Reply, BaseException | None]:
     """Return the reply, and what `on_wait` has raised. Killing a cancelled process would cost the next call a start."""
     cancellation: BaseException | None = None
+    progressed_at = time.monotonic()
     while True:
         if connection.poll(_POLL_SECONDS):
-            if not isinstance(message := connection.recv(), logging.LogRecord):
+            if (message := connection.recv()) is None:
+                progressed_at = time.monotonic()
+            elif not isinstance(message, logging.LogRecord):
                 return message, cancellation
-            if (logger := logging.getLogger(message.name)).isEnabledFor(message.levelno):
+            elif (logger := logging.getLogger(message.name)).isEnabledFor(message.levelno):
                 logger.handle(message)
-        elif on_wait and not cancellation:
+            continue
+        check_timeout(time.monotonic() - progressed_at)
+        if on_wait and not cancellation:
             try:
                 on_wait()
             except KeyboardInterrupt:
@@ -172,6 +197,18 @@ def use_user_process(import_paths: list[str] | None) -> Iterator[None]:
             yield
     finally:
         _current_process.reset(token)
+
+
+@contextmanager
+def limit_user_code(failure_timeout_seconds: float) -> Iterator[None]:
+    """Apply `UserProcess.limit_calls` to the selected process while the context is open."""
+    if process := get_user_process():
+        process.limit_calls(failure_timeout_seconds)
+    try:
+        yield
+    finally:
+        if process:
+            process.limit_calls(math.inf)
 
 
 def call_user_code(function: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> T:
@@ -222,9 +259,15 @@ def serve_calls() -> None:
     logger.setLevel(logging.INFO)
     logger.propagate = False
 
+    reported_at = -math.inf
+
     def raise_if_cancelled() -> None:
+        nonlocal reported_at
         if connection.poll():
             raise _CancelledError
+        if time.monotonic() - reported_at > _PROGRESS_SECONDS:
+            reported_at = time.monotonic()
+            forwarder.send_message(None)
 
     with suppress(EOFError, ConnectionError):
         sys.path[:], import_paths, sources = connection.recv()

@@ -3,6 +3,7 @@
 It is a client. A failure of one of its tasks does not stop training; it becomes an `error` entry.
 """
 
+import logging
 import math
 import queue
 import threading
@@ -41,6 +42,8 @@ _POLL_SECONDS = 0.1
 _JOIN_TIMEOUT_SECONDS = 5.0
 _RETRY_SECONDS = 30.0  # after a periodic checkpoint has failed
 _SAMPLE_IDLE_RATIO = 9  # fetching and evaluating the sample takes at most a tenth of the time
+
+logger = logging.getLogger(__name__)
 
 
 class _ClosedError(BaseException):
@@ -197,6 +200,10 @@ class MonitorService:
 
     def conclude_failure(self, failure: str) -> TrainingError:
         """Return the error for a failed job, which names the last healthy checkpoint."""
+        if process := self.selector.evaluator.process:  # What has blocked the workers may block an evaluation too.
+            process.limit_calls(self._run.plan.failure_timeout_seconds)
+        if not self.cancel_tasks():
+            logger.warning("The job has failed. Waiting for an evaluation or checkpoint that is still running.")
         self.stop_tasks()
         control = self._run.read_control()
         self.status = replace(self.status, state="failed", reason=failure)

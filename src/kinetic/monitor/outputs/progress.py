@@ -12,7 +12,7 @@ from rich.table import Table
 from rich.text import Text
 
 from kinetic.job.run import Run
-from kinetic.job.user_process import call_user_code
+from kinetic.job.user_process import call_user_code, limit_user_code
 from kinetic.monitor.audit.footprint import Footprint, measure_footprints
 from kinetic.monitor.outputs.log import Entry
 from kinetic.monitor.outputs.reasons import awaits_handover
@@ -95,7 +95,8 @@ class ProgressDisplay:
             f"Data: {data_name}, {plan.microbatch_count:,} microbatches, "
             f"{config.training.microbatches_per_step} a step"
         )
-        with suppress(Exception):  # a worker reports an error in the user's model or data, with its stage
+        # A worker reports an error or a hang in the user's model or data, with its stage.
+        with suppress(Exception), limit_user_code(plan.failure_timeout_seconds):
             footprints = call_user_code(measure_footprints, run.job, run.import_paths, is_validated=True)
             self._print_line(describe_binding_limit(plan, footprints))
 
