@@ -73,6 +73,13 @@ class Bucket:
             counts |= {name: manifest["microbatch_count"]} if files == manifest["files"] else {}
         return counts | {name: counts[objects[name].decode().strip()] for name in ("latest", "best") if name in objects}
 
+    def start_multipart_upload(self, suffix):
+        self._server.client.call_s3("create_multipart_upload", Bucket=BUCKET, Key=self.name + suffix)
+
+    def list_multipart_uploads(self):
+        keys = [upload["Key"] for upload in self._server.client.list_multipart_uploads(BUCKET)]
+        return sorted(key.removeprefix(self.name) for key in keys if key.startswith(self.name))
+
     def list_periodic_counts(self):
         return sorted({int(name.split("-")[1]) for name in self.read_objects() if name.startswith("microbatch-")})
 
@@ -218,6 +225,46 @@ def test_final_of_a_restored_run_replaces_the_earlier_one(proxy, create_bucket, 
         assert objects["latest"].strip() == objects["best"].strip() == b"final"
         for name, path in ((old_name, old_path), ("final", new_path)):
             assert objects[f"{name}/{MODEL_NAME}"] == (path / MODEL_NAME).read_bytes()
+
+
+def test_monitor_aborts_the_multipart_uploads_of_earlier_monitors_and_its_own(create_bucket, create_monitor):
+    """Bug 1480."""
+    monitor, other_name = create_monitor(bucket := create_bucket()), f"/microbatch-000000000005-01234567/{MODEL_NAME}"
+    foreign_names = [f"-other/final/{MODEL_NAME}", "/final/notes", f"/nested/final/{MODEL_NAME}"]
+    for name in (other_name, *foreign_names):
+        bucket.start_multipart_upload(name)
+    monitor.add_checkpoint(10, 1)
+    monitor.upload_changes()
+    assert bucket.list_multipart_uploads() == foreign_names
+    for name in (other_name, f"/final/{MODEL_NAME}"):  # of a running monitor, and of a lost response
+        bucket.start_multipart_upload(name)
+    monitor.add_checkpoint(40, 2, "final")
+    monitor.upload_changes()
+    assert bucket.list_multipart_uploads() == sorted([other_name, *foreign_names])
+
+
+@pytest.mark.parametrize("denied_text", ["?uploads", "uploadId="])
+def test_upload_needs_no_permission_to_list_or_abort_multipart_uploads(
+    proxy, create_bucket, create_monitor, denied_text
+):
+    monitor = create_monitor(bucket := create_bucket())
+    bucket.start_multipart_upload(name := f"/final/{MODEL_NAME}")
+    proxy.select_fault = lambda request: "deny" if denied_text in request.path else None
+    monitor.add_checkpoint(10, 1)
+    monitor.upload_changes()
+    assert bucket.read_links() == (10, 10) and bucket.list_multipart_uploads() == [name]
+
+
+def test_export_aborts_the_multipart_upload_of_a_killed_export(server, create_bucket, finished_job, monkeypatch):
+    """Bug 1480."""
+    for name, value in server.environment.items():
+        monkeypatch.setenv(name, value)
+    bucket, foreign_names = create_bucket(), [f"-other/{MODEL_NAME}", f"/final/{MODEL_NAME}"]
+    for name in (f"/{MODEL_NAME}", *foreign_names):
+        bucket.start_multipart_upload(name)
+    result = run_command("checkpoint", finished_job.location, "--output", f"s3://{BUCKET}/{bucket.name}")
+    assert result.returncode == 0, result.stderr
+    assert bucket.list_multipart_uploads() == foreign_names
 
 
 def test_missing_and_damaged_files_are_repaired(server, create_bucket, create_monitor):

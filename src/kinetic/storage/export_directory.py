@@ -20,7 +20,7 @@ from kinetic.storage.checkpoint_format import (
     write_checkpoint,
 )
 from kinetic.storage.files import sync_directory
-from kinetic.storage.object_storage import require_unused_prefix, upload_files
+from kinetic.storage.object_storage import abort_multipart_uploads, require_unused_prefix, upload_files
 
 _PARTIAL_NAME = ".partial"
 
@@ -40,6 +40,7 @@ def write_output(directory: Location, job: Job, commits: Mapping[int, Commit], v
     """An existing directory is filled and not replaced: it may be a working directory or a mount point."""
     if not isinstance(directory, Path):
         upload_files(directory, encode_checkpoint(job, commits, versions))
+        abort_multipart_uploads(directory, lambda subdirectory: not subdirectory)
         return
     if not directory.is_dir():
         write_checkpoint(directory, job, commits, versions)

@@ -6,7 +6,7 @@ of a write is read from the store, and no write depends on an earlier deletion (
 
 import errno
 import hashlib
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import suppress
 from functools import partial
 from typing import Any
@@ -142,6 +142,26 @@ def _write_object(path: UPath, parts: Parts, mode: str) -> tuple[str, Exception 
         discard_file()
         return digest.hexdigest(), error
     return digest.hexdigest(), None
+
+
+def abort_multipart_uploads(prefix: UPath, is_selected: Callable[[str], bool]) -> bool:
+    """Abort the incomplete S3 uploads of checkpoint files below `prefix`. Return False if a request has failed.
+
+    `is_selected` gets the file's directory, relative to `prefix`. A killed writer or a lost response leaves such an
+    upload, which no listing of objects shows. The credentials need not permit these requests.
+    """
+    filesystem: Any = prefix.fs
+    if not hasattr(filesystem, "abort_mpu"):
+        return True
+    bucket, _, key_prefix = f"{prefix.path.rstrip('/')}/".partition("/")
+    try:
+        for upload in filesystem.call_s3("list_multipart_uploads", Bucket=bucket, Prefix=key_prefix).get("Uploads", []):
+            directory, _, name = upload["Key"].removeprefix(key_prefix).rpartition("/")
+            if upload["Key"].startswith(key_prefix) and name in FILE_NAMES and is_selected(directory):
+                filesystem.abort_mpu(bucket, upload["Key"], upload["UploadId"])
+    except Exception:
+        return False
+    return True
 
 
 def read_text(path: UPath) -> str:

@@ -60,6 +60,8 @@ class UploadPrefix:
         self.path, self._run_id = path, run_id
         self._cache = object_storage.HashCache()
         self._link_entries: dict[str, object_storage.ObjectInfo | None] = {}  # as listed before each link was last read
+        self._written_names: set[str] = set()  # since `abort_incomplete_uploads` has last succeeded
+        self._has_aborted_uploads = False
 
     def claim_prefix(self) -> None:
         """Raise `ConfigError` unless the prefix is empty or this run's. Of two runs that start together, one fails."""
@@ -103,6 +105,7 @@ class UploadPrefix:
         if (stored := self._cache.read_hashes(target, expected)) == expected:
             return
         checkpoint.verify_files()
+        self._written_names.add(name)
         if name == FINAL_NAME and stored.get(MANIFEST_NAME) not in (None, expected[MANIFEST_NAME]):
             self._preserve_final(checkpoint.digest)
         files = [(item, read_chunks(source / item)) for item in expected if stored.get(item) != expected[item]]
@@ -124,6 +127,19 @@ class UploadPrefix:
         object_storage.delete_checkpoint(self.path / name)
         self._cache.remove_prefix(self.path / name)
 
+    def abort_incomplete_uploads(self) -> None:
+        """Abort those of the checkpoints that this process has written, and the first time those of earlier monitors.
+
+        A running monitor repeats an aborted upload. If each call aborted all, two monitors might never finish one.
+        """
+
+        def is_selected(name: str) -> bool:
+            return name in self._written_names if self._has_aborted_uploads else bool(_TARGET_PATTERN.fullmatch(name))
+
+        is_due = self._written_names or not self._has_aborted_uploads
+        if is_due and object_storage.abort_multipart_uploads(self.path, is_selected):
+            self._written_names, self._has_aborted_uploads = set(), True
+
     def _read_manifest(self, name: str) -> ManifestSummary | None:
         try:
             return msgspec.json.decode(read_text(self.path / name / MANIFEST_NAME), type=ManifestSummary)
@@ -140,6 +156,7 @@ class UploadPrefix:
             stored = self._cache.read_hashes(source, FILE_NAMES)
             names = [item for item in FILE_NAMES if item in stored and summary.files.get(item) in (None, stored[item])]
             if summary.files.keys() & set(names):
+                self._written_names.add(name)
                 files = [(item, read_chunks(source / item)) for item in names]
                 object_storage.upload_files(self.path / name, files, overwrite=True, cache=self._cache)
         for link_name in (LATEST_NAME, BEST_NAME):

@@ -117,6 +117,7 @@ class Uploader:
                 if not _is_imported(path):
                     self._upload_checkpoint(path)
             self._delete_old_uploads()
+            self._prefix.abort_incomplete_uploads()
             self._uploaded_state = state
             return not has_import
 
