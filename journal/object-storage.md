@@ -31,4 +31,4 @@ Two first versions failed the tests that lose or delay each write in turn:
 - A downloaded checkpoint counted as older than the monitor's own, so the second monitor moved `latest` back.
 
 **Limits.** One monitor can delete an old upload between another's verification of it and its write of `best`; that monitor's next pass repairs it.
-A killed process leaves its unfinished multipart upload to the bucket's lifecycle rule.
+A killed process's multipart upload stays until [the next one aborts it](bugs/1480-incomplete-multipart-uploads.md).

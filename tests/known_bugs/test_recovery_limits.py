@@ -119,18 +119,23 @@ def test_disks_that_have_left_delay_no_recovery_before_their_replacements_join()
     check_promise(cluster.statistics["recoveries"], f"the recovery waits: {read_risks(cluster)}")
 
 
-@pytest.mark.xfail(raises=PromiseError, reason="bug 583: each follower's restart repeats its unsaved batches")
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 583: each follower's restart repeats its batches")
 def test_recovery_after_an_outage_of_the_store_repeats_each_unsaved_batch_once():
-    """The mark is not strict, since the order of the restarts depends on the protocol's timing."""
-    for seed in range(6, 12):
+    """With `gap_seconds`, the first stage's followers reach the new store one by one, and before their leader."""
+    for seed, gap_seconds in [(0, 0.3), *((seed, 0) for seed in range(6, 12))]:
         cluster = start_training(create_cluster(seed, stage_count=2, replica_count=8, microbatch_count=800))
         run_for(cluster, 1)
-        cluster.store.outages.append(lambda _: True)
+        leader_address, connected_addresses = cluster.get_leader(0).address, set()
+        cluster.store.outages.append(lambda address, connected=connected_addresses: address not in connected)
         cluster.scheduler.run_for(2)
         cluster.store.replace_server(cluster.store.records)
-        cluster.store.outages.clear()
         plan, checkers = cluster.plan, cluster.checkers
         unsaved_count = checkers.issued_count - checkers.complete.bit_count()
+        for machine in cluster.get_machines(0):
+            if gap_seconds and machine.address != leader_address:
+                connected_addresses.add(machine.address)
+                cluster.scheduler.run_for(gap_seconds)
+        cluster.store.outages.clear()
         finish_job(cluster)
         count_max = plan.batch_count + unsaved_count + plan.window_steps * plan.batches_per_step
         check_promise(checkers.forward_counts[0] <= count_max, f"{checkers.forward_counts[0]} passes; max {count_max}")

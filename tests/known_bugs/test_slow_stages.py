@@ -4,11 +4,13 @@ import pytest
 
 from kinetic.config import load_config
 from kinetic.job.planning import create_plan
+from kinetic.protocol.stage.stepper import Stepper
 from tests.known_bugs.support import PromiseError, check_promise
 from tests.simulation.model import Violation
-from tests.simulation.progress import run_for
-from tests.simulation.runs import run_seed
+from tests.simulation.progress import run_for, run_until
+from tests.simulation.runs import finish_job, run_seed
 from tests.simulation.scenario import create_cluster
+from tests.simulation.standbys import start_cluster
 
 
 @pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 53: by default, a larger stage holds the earlier ones")
@@ -43,6 +45,44 @@ def test_job_with_one_replica_has_standbys(rule):
     config = load_config(None, ["model.stages=4", "cluster.replicas=1", f"training.rule={rule}"])
     plan = create_plan(config, 10**4, 1 << 30, None, None)
     check_promise(plan.has_standbys, "plan.has_standbys is False")
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 696: the term passes through a standby")
+@pytest.mark.parametrize("replica_count", [2, 3])
+def test_slow_leader_with_healthy_replicas_causes_one_handover(replica_count):
+    cluster = start_cluster(3, replica_count, pass_seconds=0.02, outruns_slower_stages=False)
+    first_term = cluster.commit_records[1].term
+    cluster.find_machine(1, is_leader=True).slowdown = 10
+    run_until(cluster, lambda: cluster.commit_records[1].term > first_term)
+    run_for(cluster, 10)
+    handover_count = cluster.commit_records[1].term - first_term
+    check_promise(handover_count == 1, f"stage 1 had {handover_count} handovers")
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 698: one duplicate makes the leader refuse a sum")
+def test_batch_that_was_taken_from_a_slow_replica_causes_no_refusal_of_other_batches(monkeypatch):
+    """About one seed in six shows it, so a change of the protocol's timing does not hide it in all."""
+    refused_batches, accept_contribution = [], Stepper.accept_contribution
+
+    def record_refusal(stepper, message, on_added):
+        new_batches = [batch for batch in message.batches if batch not in stepper.accepted[message.kind]]
+        is_accepted = accept_contribution(stepper, message, on_added)
+        if not is_accepted and len(new_batches) < len(message.batches):
+            refused_batches.extend(new_batches)
+        return is_accepted
+
+    monkeypatch.setattr(Stepper, "accept_contribution", record_refusal)
+    settings = {"stage_count": 4, "replica_count": 1, "batches_per_step": 3, "batch_microbatches": 1, "window_bytes": 1}
+    settings |= {"microbatch_count": 138, "max_unsaved_steps": 2, "interim_backlog_steps": 1, "has_standbys": True}
+    settings |= {"pass_seconds": 0.001, "jitter": 0.9, "latency_seconds": 0.0002, "event_delay_seconds": 0.002}
+    for seed in range(50):
+        cluster = create_cluster(
+            seed, outruns_slower_stages=False, weights_bytes=100_000, fsync_seconds=0.002, **settings
+        )
+        machine = cluster.get_machines(2)[0]
+        machine.slowdown, machine.is_contended = 10, True
+        finish_job(cluster)
+        check_promise(not refused_batches, f"with seed {seed}, the batches {refused_batches} were refused")
 
 
 @pytest.mark.parametrize(
