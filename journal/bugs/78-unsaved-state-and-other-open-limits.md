@@ -7,7 +7,7 @@
   With two replicas, a global counter with a threshold of 390 of 400 passes and a hook with a milestone at step 60 exited 0 before. Both are now refused with the counter's name.
 - **Not done.** Those integers are not tried in `forward`: each would cost a pass, and would trigger any action at such a count. A library's objects are not entered, because another thread may use their counters.
 - **Test.** `REFUSED_PROGRAMS` in `tests/unit/test_contract_models.py`, and the late hooks in `test_contract_optimizers.py`.
-- **Cost.** At start, two probes for a stage with a counter, and up to 42 trial steps for a hook with an unregistered one; not measured.
+- **Cost.** At start, two probes for a stage with a counter, and up to 42 trial steps for a hook with an unregistered one. With such a hook, 19 million parameters in two stages had 52 trial steps instead of 14, and the first step came after 23 s instead of 16 (one run, on shared cores). Only a new job makes them ([1501](1501-trial-steps-overwrite-a-file.md)).
 - **Open.** State in a generator, a file or a library, and effects on single passes (`tests/known_bugs/test_unsaved_state.py`).
 
 ## Bug 80
