@@ -1,5 +1,7 @@
 """Workers that reach the store but not most of their peers. All times are simulated."""
 
+from random import Random
+
 import pytest
 
 from tests.simulation.cluster import Cluster
@@ -92,6 +94,26 @@ def test_saves_resume_after_the_lowest_addresses_are_cut_off(monkeypatch, count)
     split_machines(cluster, [machine for machine in cluster.machines if 4 * machine.slot + machine.stage < count])
     cluster.scheduler.run_for(_RESUME_SECONDS)
     assert all(measure_goodput(cluster, 2) for _ in range(3))
+
+
+@pytest.mark.parametrize(("seed", "count"), [(1, 8), (2, 12), (23, 8)])
+def test_smaller_side_keeps_the_holders_that_its_records_no_longer_list(monkeypatch, seed, count):
+    """Bug 1440. The addresses and the leaders are random, and each stage has a copy among the higher addresses."""
+    add_machine, start_process, generator = Cluster.add_machine, Cluster.start_process, Random(seed)
+    generator.shuffle(numbers := list(range(24)))
+
+    def add_numbered_machine(cluster, stage, slot, _, host):
+        return add_machine(cluster, stage, slot, f"10.0.0.{numbers[6 * stage + slot]}", host)
+
+    def start_later(cluster, machine):
+        cluster.scheduler.call_later(generator.random(), start_process, cluster, machine)
+
+    monkeypatch.setattr(Cluster, "add_machine", add_numbered_machine)
+    monkeypatch.setattr(Cluster, "start_process", start_later)
+    cluster = start_job(4, 6)
+    split_machines(cluster, [item for item in cluster.machines if numbers[6 * item.stage + item.slot] < count])
+    cluster.scheduler.run_for(_RESUME_SECONDS)
+    assert measure_goodput(cluster, 2)
 
 
 def test_no_worker_moves_while_a_partition_stalls_the_chain():

@@ -56,6 +56,7 @@ class _Replication:
     copies: dict[str, str] = field(default_factory=dict)  # worker id by host
     addresses: dict[str, str] = field(default_factory=dict)  # of the disks in `copies`, by host
     late_at: float = float("inf")  # from then on, one more disk is asked for the last copy
+    silent_ids: set[str] = field(default_factory=set)  # of the parent's holders that failed or were unlisted meanwhile
 
 
 def _rank_address(disk: Member) -> tuple[list[tuple[int, str]], str]:
@@ -249,7 +250,7 @@ class Committer:
         request = replace(request, pins=tuple(pin.id for pin in self._writer.confirmed.pins))
         if is_late := now > replication.late_at:
             self._failed_at |= {disk: now for disk in replication.pending if disk not in self._failed_at}
-        is_allowed = self._can_replace_holders()  # The check runs while other disks are asked.
+        is_allowed = self._can_replace_holders(replication)  # The check runs while other disks are asked.
         if not (spread := self._get_spread()).count_missing(replication.copies):
             if is_allowed:
                 self._propose_commit(replication, request)
@@ -274,11 +275,16 @@ class Committer:
             for address in item.addresses.values() if item.has_records else ():
                 self._host.acknowledge_version(address, self._context.stage, item.id)
 
-    def _can_replace_holders(self) -> bool:
-        """A disk that has the saved version and does not answer may be the only holder beyond a partition."""
+    def _can_replace_holders(self, replication: _Replication) -> bool:
+        """A disk that has the saved version and does not answer may be the only holder beyond a partition.
+
+        So may one that is no candidate, since a leader on this side lists only the replicas that it reaches.
+        """
         locations = commit.locations if (commit := self._writer.confirmed.commit) else ()
-        has_failed = any(disk.worker_id in locations for disk in self._failed_at)
-        return self._partition.can_move_copies() if has_failed or self._partition.is_yielding else True
+        working_ids = {disk.worker_id for disk in self.list_candidates() if disk not in self._failed_at}
+        replication.silent_ids |= set(locations) - working_ids
+        replication.silent_ids -= set(replication.copies.values())
+        return self._partition.can_move_copies() if replication.silent_ids or self._partition.is_yielding else True
 
     def _get_spread(self) -> Spread:
         """Where the roster allows a single zone, another is still used as soon as a working disk is known there."""
@@ -362,7 +368,7 @@ class Committer:
         if (missing_count := self._get_spread().count_missing(replication.copies)) == 1:
             expected_seconds = max(now - self._started_at, *self._durations, self._plan.heartbeat_seconds)
             replication.late_at = now + expected_seconds
-        if not missing_count and self._can_replace_holders():
+        if not missing_count and self._can_replace_holders(replication):
             self._propose_commit(replication, request)
 
     def _propose_commit(self, replication: _Replication, request: CopyRequest) -> None:
