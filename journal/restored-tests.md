@@ -322,3 +322,12 @@ A model that wrote none of them reviewed the test changes of 827d3bbe to 70ea31e
 | `test_prepare_alignment.py` | Stricter: only additions. The test of bug 1421 fails without the estimate, and with a tolerance of 0.9. |
 | `test_pytorch_garbage.py` | Stricter. It keeps the product's interval between reads, and fails if that is 0.2 s. |
 | `test_extra_input_padding.py` | Stricter: no program or expected value changed. Five of the seven new programs fail with the previous trial. The `xfail` of bug 1423 is strict. |
+
+A model that wrote none of them reviewed the test lines of the fixes of bugs 990, 852, 1320, 981, 1082 and 721. The others only add tests.
+
+| Test | Verdict |
+|---|---|
+| The `xfail` of bug 583 | Stricter, with the same bound. The old 2 x 4 no longer showed the bug: 12 of 12 seeds pass, with the same counts before and after these fixes. Of 12 seeds of 2 x 8, only seed 9 fails, by 6 passes. The 2 x 4 case is no longer run. The mark was not strict; a later change, not reviewed here, made it so. |
+| 721, now in `simulation/test_stalls.py` | As strict. The scenario and the condition are the same, and it fails before the fix. |
+| 990, now in `simulation/test_packet_loss.py` | Stricter in its assertions: the same loss, times and bound, in six cases, and no copy may stay on the machine. But the test itself now feeds the detector, with one packet a message; the old test, unchanged, still fails. **No test covers the lines of `Driver` that pass the verdicts of 990 and 852 on.** Runs with real packet loss showed that of 990. |
+| `unit/test_black_hole.py` | As strict. An attribute and a parameter were renamed. |

@@ -92,3 +92,36 @@ Nine jobs in mixed order on one pool of 120 machines without AVX-512, from 22 to
 | 90424676 | 6,460; 6,340; 6,670 | 5; 7; 5 |
 
 Each of the four tests in `simulation/test_takeovers.py` fails on the parent of c9a4763a.
+
+## Partitions and packet loss
+
+This answers question 6. **The record passed. Saves resumed within 10 s at width 64 only after the fix of bug [1440](bugs/1440-smaller-side-moves-copies.md), and not at width 768.**
+
+Each worker and each of three etcd members had a one-core virtual machine. Steps had 320 microbatches, and the limits were the defaults. Each job ran once, with faults of 12 to 30 s
+that were 8 to 18 s apart. 6 x 19 ran 7bf00d6e. The other two ran side by side, with one etcd, on 08440568 with the first attempt for 1440. Cut-off workers still reached etcd.
+The table has the longest time between two saves of any stage that overlaps the fault or the 7 s after it, in seconds.
+
+| Fault | 6 x 19, width 64, before 1440 | 6 x 12 and 2 spares, width 64 | 2 x 20, width 768 |
+|---|---|---|---|
+| None | 0.7 | 0.6 | 12, and 23 at the start |
+| 20% of a leader's packets lost, outbound | not run: the machine had handed over | 1.1 | 12 |
+| The same at a follower | 0.5; 0.6 | 0.6 | 12 |
+| 1% of all packets lost | 1.1 | 1.0 | 14 |
+| Three workers cut off | 0.7 | not run | **24** |
+| One stage's workers cut off | 4.9 | 6.3 † | **21** † |
+| The lowest quarter of the addresses cut off | **23** | 3.2; 4.7 | **19** ‡; **24** ‡ |
+| Halves | **27** | 6.9 | **55** |
+| Nothing arrives from a quarter | 14, of which 11 preceded it while a backlog drained | 1.5 | 14 |
+| One etcd member loses power | 1.1 | 1.5 | 13 |
+| One etcd member cut off | 3.5 | 3.3 | 23, of which 12 followed the next fault |
+| 26, 19 and 7 workers lose power | 1.7 | 1.8 | **37** |
+
+† The stage's workers at the job's start. Earlier faults had moved some, so the set was mixed. ‡ Without the gaps that belong to the adjacent halves and power loss.
+
+- **Rates.** 6 x 19 made 25 steps a second, 25 to 26 with a lossy machine and 22 with 1% loss. 6 x 12 made 17, and 12 and 9 without a quarter and a half. Only the lossy machines got that verdict.
+- **Width 768** made 0.2 to 0.4 steps a second and saved every 12 s without a fault, so it cannot meet 10 s. Its stages saved 4 and 7 steps in the 90 s from the first quarter's cut.
+  It handed over 30 times in 490 s, mostly in series after an election, and partly to the wrong side (bug [1442](bugs/1442-cut-off-replica-claims-transferred-term.md)). One of its 9 checkpoint requests timed out after 100 s, and two took over 90 s.
+- **Moves (1320).** No worker of 6 x 19 moved in the two partitions that stalled it. While the chain ran, the pool record of 6 x 12 named up to 21 workers in one partition, and that of 2 x 20 named 19.
+- **The check.** A model-written checker that imports nothing of Kinetic read every revision of the commit records, all disks' step records, and the replies to `status` and `checkpoint`.
+  It found no violation of P1 to P5 in 17,144 commits, 3.2 million true gradients and 101 checkpoints, and `kinetic audit` exited 0 three times. All 12 copies that were acknowledged
+  on the disks that lost power had their hash afterwards. It caught a planted repeated id and a planted wrong cut. It recomputes no weights, and hashed other version files only at the end.
