@@ -10,4 +10,5 @@
 - **Rejected, without a run.** A verdict before every change of holders. Their order follows the load, so a paused leader of another stage would delay ordinary commits.
 - **Test.** `test_smaller_side_keeps_the_holders_that_its_records_no_longer_list` in `tests/simulation/test_partial_partitions.py`. Its three cases fail without the fix.
 - **Measured.** With the first attempt, 6 x 12 on separate machines had gaps of 3.2 and 4.7 s without a quarter, and of 6.9 s in halves. 6 x 19 was not repeated.
+  With the whole fix, 3 x 4 real workers on an overloaded machine had gaps of 6.3, 6.3 and 2.5 s without their four lowest addresses.
 - **Cost.** A commit that drops an unlisted holder waits for one read of the store and one round of probes. Not measured.
