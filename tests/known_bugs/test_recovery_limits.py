@@ -5,7 +5,7 @@ import time
 import pytest
 
 from kinetic.job.recovery.host import ThreadedHost
-from kinetic.protocol.lineage import BRANCH_COUNT, LOGGED_BRANCH_COUNT
+from kinetic.protocol.lineage import BRANCH_COUNT, HOLDER_COUNT, LOGGED_BRANCH_COUNT
 from kinetic.protocol.records import UNCOMMITTED_TERMS_MAX
 from tests.known_bugs.support import PromiseError, check_promise
 from tests.simulation.copies import destroy_disks
@@ -20,6 +20,7 @@ from tests.simulation.test_rollbacks import lose_power, resume_on_a_memory_snaps
 from tests.simulation.test_store_recovery import list_holders, read_risks, stop_machines
 from tests.unit.test_directory_recovery import RunDirectory, check_returned_disk
 from tests.unit.test_missed_versions import (
+    acknowledge_commits,
     empty_store,
     fork_history,
     log_branches,
@@ -30,6 +31,7 @@ from tests.unit.test_missed_versions import (
     start_branches,
     write_ancestors,
     write_blocks,
+    write_branch,
 )
 
 
@@ -72,6 +74,22 @@ def test_late_disk_keeps_a_commit_that_a_restored_leader_has_repeated_although_t
     lost = repeat_lost_commit(run := RunDirectory(tmp_path))
     recover_without_late_disk(run, has_store=False)
     check_promise(check_returned_disk(run, "c")[1] == [lost.sha256], "the disk has deleted the version")
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 720: the holder table names HOLDER_COUNT disks")
+def test_late_disk_keeps_a_commit_that_a_restored_leader_has_repeated_although_many_holders_have_followed(tmp_path):
+    lost = repeat_lost_commit(run := RunDirectory(tmp_path))
+    commits = write_branch(run, run.read_record(0).commit, 1, range(50, 51 + HOLDER_COUNT), "a", is_new=False)
+    for index, commit in enumerate(commits):
+        acknowledge_commits(run, [commit], ["a", f"other-{index}"])
+    check_promise(check_returned_disk(run, "c")[1] == [lost.sha256], "the disk has deleted the version")
+
+
+@pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 1522: a branch does not name its parent's step")
+def test_late_disk_reports_no_lost_steps_for_a_branch_without_a_step(tmp_path):
+    fork_history(run := RunDirectory(tmp_path), 2, [10, 10], 3, [21, 31])
+    warning, _ = check_returned_disk(run, "c")
+    check_promise(warning is None, f"the disk warns: {warning}")
 
 
 @pytest.mark.xfail(strict=True, raises=PromiseError, reason="bug 1362: only the clocks order two restores")

@@ -125,6 +125,28 @@ def test_hook_that_writes_no_weight_has_the_steps_and_bytes_of_an_optimizer_clas
 OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 960: a bound before its first write")
 
 
+def clamp_after_branch_in_inference_mode(weight, _):
+    with torch.inference_mode():
+        exceeds_bounds = bool((weight.abs() > BOUNDS).any())
+    if exceeds_bounds:
+        weight.clamp_(-BOUNDS, BOUNDS)
+
+
+def clamp_in_higher_order_operator(weight, _):
+    def clamp_values(values):
+        return values.clamp(-BOUNDS, BOUNDS)
+
+    weight.copy_(torch.cond(weight.sum() > 0, clamp_values, clamp_values, (weight.detach(),)))
+
+
+def clamp_in_full_graph(weight, _):
+    torch.compile(lambda values: values.clamp_(-BOUNDS, BOUNDS), backend="eager", fullgraph=True)(weight)
+
+
+def clip_through_numpy(weight, _):
+    weight.detach().numpy().clip(-BOUNDS.numpy(), BOUNDS.numpy(), out=weight.detach().numpy())
+
+
 @pytest.mark.parametrize(
     "hook",
     [
@@ -133,6 +155,18 @@ OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 960
         pytest.param(lambda weight, _: setattr(weight, "data", weight.clamp(-BOUNDS, BOUNDS)), id="assignment"),
         pytest.param(lambda weight, step: step > 2 and weight.clamp_(-BOUNDS, BOUNDS), id="late"),
         pytest.param(lambda weight, _: (weight.abs() > BOUNDS).any() and weight.clamp_(-BOUNDS, BOUNDS), id="branch"),
+        pytest.param(
+            lambda weight, _: torch.equal(weight.clamp(-BOUNDS, BOUNDS), weight) or weight.clamp_(-BOUNDS, BOUNDS),
+            id="branch on torch.equal",
+        ),
+        pytest.param(
+            lambda weight, _: len((weight.abs() > BOUNDS).nonzero()) and weight.clamp_(-BOUNDS, BOUNDS),
+            id="branch on a length",
+        ),
+        pytest.param(clamp_after_branch_in_inference_mode, id="branch in inference mode"),
+        pytest.param(clamp_in_higher_order_operator, id="torch.cond"),
+        pytest.param(clamp_in_full_graph, id="torch.compile"),
+        pytest.param(clip_through_numpy, id="NumPy", marks=OPEN_BUG),
         pytest.param(
             lambda weight, _: (weight.abs() - BOUNDS).max().item() > 0 and weight.clamp_(-BOUNDS, BOUNDS),
             id="branch on a float",

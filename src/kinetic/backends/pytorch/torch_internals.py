@@ -28,9 +28,9 @@ def is_functional(operator: Any) -> bool:
     return not operator._schema.is_mutable
 
 
-def is_scalar_conversion(operator: Any) -> bool:
-    """Return whether `operator` is the one behind `item` and `bool`."""
-    return operator is torch.ops.aten._local_scalar_dense.default
+def is_higher_order(operator: Any) -> bool:
+    """Return whether `operator` takes functions, as `torch.cond` does. A dispatch mode does not see their operators."""
+    return isinstance(operator, torch._ops.HigherOrderOperator)
 
 
 def list_written_arguments(operator: Any, args: Sequence[Any], kwargs: Mapping[str, Any]) -> list[Any]:

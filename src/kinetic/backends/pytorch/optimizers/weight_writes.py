@@ -13,7 +13,7 @@ from kinetic import native
 from kinetic.backends.pytorch.torch_internals import (
     TorchDispatchMode,
     get_step_post_hooks,
-    is_scalar_conversion,
+    is_higher_order,
     list_written_arguments,
     tree_leaves,
 )
@@ -23,9 +23,11 @@ from kinetic.learning.layout import Array
 class WeightWriteDetector(TorchDispatchMode):  # type: ignore[no-untyped-call]
     """Observes the operators of post hooks, since a clamp changes no value until a weight reaches its bound.
 
-    A branch on a boolean tensor after a read of the weights counts as a write, as in `if weight.norm() > limit`.
+    A possible branch after a read of the weights counts as a write, as in `if weight.norm() > limit`.
     `parameters` are views of `weights`.
     """
+
+    supports_higher_order_operators = True
 
     def __init__(self, weights: Array, parameters: Sequence[Tensor]) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
@@ -47,14 +49,17 @@ class WeightWriteDetector(TorchDispatchMode):  # type: ignore[no-untyped-call]
         self, func: Any, types: object, args: Sequence[Any] = (), kwargs: dict[str, Any] | None = None
     ) -> Any:
         self._has_read = self._has_read or self._contains_weights((args, kwargs))
-        is_branch = self._has_read and is_scalar_conversion(func) and args[0].dtype == torch.bool
-        self.has_write |= is_branch or self._contains_weights(list_written_arguments(func, args, kwargs or {}))
-        return func(*args, **kwargs or {})
+        self.has_write |= is_higher_order(func) or self._contains_weights(
+            list_written_arguments(func, args, kwargs or {})
+        )
+        result = func(*args, **kwargs or {})
+        self.has_write = self.has_write or (self._has_read and _is_condition(func, args, result))
+        return result
 
     def _call_hook(self, hook: Callable[..., object], *arguments: object) -> None:
         addresses, square_sum = _list_addresses(self._parameters), native.sum_squares(self._weights)
         self._addresses, self._has_read = set(addresses), False
-        with self:
+        with self, torch.compiler.set_stance("force_eager"):  # `fullgraph=True` raises under a dispatch mode
             hook(*arguments)
         # Neither an assignment to `data` nor NumPy calls an operator.
         self.has_write |= addresses != _list_addresses(self._parameters)
@@ -62,6 +67,12 @@ class WeightWriteDetector(TorchDispatchMode):  # type: ignore[no-untyped-call]
 
     def _contains_weights(self, tree: object) -> bool:
         return not self._addresses.isdisjoint(_list_addresses(tree))
+
+
+def _is_condition(operator: Any, args: Sequence[Any], result: object) -> bool:
+    """Return whether `result` is a truth value, or has a length that depends on a boolean tensor in `args`."""
+    has_mask = any(isinstance(item, Tensor) and item.dtype == torch.bool for item in tree_leaves(args))
+    return isinstance(result, bool) or (has_mask and torch.Tag.dynamic_output_shape in operator.tags)
 
 
 def _list_addresses(tree: object) -> list[int]:
