@@ -608,3 +608,25 @@ With all five fixes, runs of 3 x 8 and 16 x 1 passed too, with about 65 further 
 - The pause after moving lag is the documented drain: stage 0 saved nothing for 4 s while the later stages caught up 20 steps.
 - At 2 x 36, a stage passed through four terms in 23 s without a step. A new leader waits only one heartbeat for its first step, and the 72 workers starved. That may also explain the earlier gaps on overloaded cores; it was not repeated on idle ones.
 - A lone zone once saved 7 failure timeouts after the loss of the other, 3 s after a partition had ended. The timer of that partition may have kept running.
+
+## Release 0.4.1: the holder table, long terms and step hooks
+
+A third model that wrote none of the changes ran that harness on 2eded95b and later commits, on 7 cores of a machine with a load average near 100. The checker also refused any file in `missed/` and any warning about one.
+**No run broke P1 to P5 or warned falsely**, and each of the 14 audits exited 0. The records hold 187 faults, 5,944 commits, 102,650 steps, 81,316 true gradients, 365 handovers, 11 recoveries and 60 checkpoints.
+Scripted losses and departures of machines are not counted.
+
+| Job | Faults |
+|---|---|
+| 3 x 2 with a restore; 2 x 3 under `backprop` with 2 copies | Random ones of workers, links, disks and etcd, with restored stores, resumes and a power failure |
+| 2 x 2, begun by 0.4.0 and by an earlier build of format 6 | Random ones before and after the upgrade |
+| 1 x 3 | All holders were replaced 14 times, so 47 workers overflowed the holder table. A former leader's disk then returned. |
+| 2 x 2 | A recovery from copies of all directories, then kills, the replacement of every disk, and an emptied etcd |
+| 2 x 2, PyTorch, with a clamping post hook, and a restore | Random ones, mostly handovers and kills. No pass was beyond a bound. |
+| 2 x 2, PyTorch, an optimizer class with its own weight decay, a hook that clamps from step 300, and a restore | The same, with the fix of bug 1520 |
+| 1 x 3, finished; 2 x 3, paused at K (two runs) | etcd and all but one directory returned to backups that lacked no step. |
+
+- As a control, a rollback of a running job lost saved steps, as in bug 501. The late disk kept them and warned, and the checker reported both.
+- The checker had compared tags with whole terms, and so refused the runs with a recovery of copied directories. It now uses their low 32 bits, as documented, and requires those to differ.
+- Two more runs waited for the operator, as documented: etcd was emptied seconds after one disk was lost and another had left, and two of three directories were copies.
+- One run of the clamping hook has no verdict, since whitening and the probes of `verify_passes` defeat its witnesses. Two others ended with an error of the scripts.
+- Separate tests of post hooks found bugs 1520 and 1521, which are fixed, and a test with written files confirmed bug 1522. No process was restored with its memory.

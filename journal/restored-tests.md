@@ -253,6 +253,8 @@ A model that did not write it checked the change to `test_three_hosts_take_turns
 The old test was wrong, since one step moved its ratio by 0.008 and four consecutive intervals of 5 s give 0.855, 0.839, 0.839 and 0.855, on both sides of the bound.
 The new one is as strict for the lasting rate (0.847, against 0.730 with `_ALTERNATING_COUNT = 1`, which leaves two hosts), and although a loss in the first 5 s alone now weighs a quarter as much, one of 4 steps still fails it.
 A second reviewer found it weaker, since a slower takeover could pass, so it now also requires 0.84 in the first 5 s. The old test required more than 0.84 there, which is one step more.
+A third reviewer ran both forms. The new one is **weaker** by that step in the first 5 s (105 instead of 106), and stricter in bounding 20 s. The old one fails on today's source, at exactly 0.840 of its baseline of 25.0.
+The new one has 0.855 and 0.847 of its baseline of 24.8. It rests on that baseline, whose rounding error is a third as large: against 25.0, the old schedule's 20 s give 0.838.
 
 A model that wrote none of them reviewed the tests that the fixes of bugs 48, 352, 960, 1063, 1064 and 1068 changed.
 
@@ -288,14 +290,16 @@ A model that wrote none of them reviewed the changes of 15d13ec3 to ee1e3a75, fo
 | `test_clients_believe_the_stop_of_a_restarted_etcd_once_the_roster_does` | Stricter in what clients may believe, and **weaker** in progress, like the product: one machine no longer releases a spare, and nothing showed a way out with a dead machine. A second case now does, with `kinetic stop`. |
 | The `xfail` tests of bugs 910, 911 and 953 | As strict or stricter. Each case is a passing test with the same assertion or more. None replaced a holder after such a recovery, and bug 1360 was in that gap. |
 
-These later changes await a review by someone else:
+Another model that wrote none of them reviewed these later changes, for bugs 720, 1064, 1200, 1360 and 1361.
 
-| Test | Change |
+| Test | Verdict |
 |---|---|
-| `ForkChecker.keep_files` | It accepts a lost branch's commits without a step beside its lost steps ([bug 1361](bugs/1361-checker-refuses-lost-branch.md)). |
-| `simulation/test_forks.py` | The holder table also finds what a branch does. So the planted bug in the branches disables the table too, and three tests run with and without it. |
-| The `xfail` test of a restored leader | It passes in `unit/test_missed_versions.py`, where its records now come from `add_commit`. The same case with an emptied store is the new `xfail` test. |
-| `unit/test_record_index.py` | The same assertions, with `CommitIdSet` in place of packed integers. |
+| `ForkChecker.keep_files` | As strict for ancestors, and the old rule was wrong ([bug 1361](bugs/1361-checker-refuses-lost-branch.md)). It now also accepts a commit without a step, but only beside lost steps, and only if the checker's own chain excludes it. The planted ancestor goes unnoticed if that last condition is removed, and its test then fails. |
+| The planted bug in `simulation/test_forks.py` | As strict. It disables the holder table too, which restores the old setting, and the three tests of forks run with and without the table. |
+| The `xfail` test of a restored leader | As strict: the old case passes in four variants with more assertions. But its successor covered only an emptied store, and the remainder after 32 other holders had no test. It has one now. |
+| `unit/test_record_index.py` | As strict: the same assertions, and `CommitIdSet`, on which they now depend, is compared with a built-in set. |
+| The new parameter in `unit/test_loss_floor.py` | As strict. The constant of 100 keeps its assertion, and 0.1 is a strict `xfail`. |
+| `lose_power` in `simulation/test_rollbacks.py` | As strict. With the default, the new loop evaluates nothing but its flag. |
 
 A model that wrote none of them reviewed the tests that the fixes of bugs 880 to 885, 1066 and 1084 changed.
 
