@@ -113,3 +113,26 @@ On real workers, 6 x 1 with passes that sleep, the first replay of a recording g
 
 Perfetto 52 imported a trace of 3 x 2 workers with 4,095 events and 451 arrows, and no import error. It does not order the track
 groups by `process_sort_index`.
+
+## What the later bug fixes cost at 24 x 1
+
+The fixes from 90424676 to 90d1e309 were timed together, alternately, with seeds 43 to 46 on one quiet machine. All runs passed the audit.
+
+| Moving lag | Seconds to 0.23 | Seconds for all frames | Slowest 1% of steps, ms |
+|---|---|---|---|
+| 90424676 | 25.1, 24.3, 23.0, 24.1 | 25.3, 24.9, 23.4, 25.0 | 34, 32, 28, 42 |
+| 90d1e309 | 26.9, 25.5, 24.1, 23.9 | 27.7, 25.8, 24.7, 24.7 | 40, 40, 36, 36 |
+
+They take 4% longer on average, from 1% less to 9% more, and no single fix was isolated. The candidates are the sampling of links (990), the table of holders (720) and the choice of holders (981, 1440).
+Where release 0.4.0 reaches the target under lag, it is now 6 to 14% sooner ([performance.md](../docs/performance.md#current-figures), at c3b10c41 and c594f12d).
+
+Before these fixes, seeds 31 to 35 gave the following. The host withheld processor time during the first three.
+
+| `24x1` | Median seconds to the target | Seconds for all frames | Final loss |
+| --- | --- | --- | --- |
+| Kinetic, no lag | 20.8 | 23.2, 21.2, 23.0, 20.1, 20.1 | 0.216, 0.219, 0.224, 0.217, 0.219 |
+| Kinetic, moving lag by signals | 23.9 | 27.9, 41.8, 24.0, 23.7, 23.5 | 0.224, 0.225, 0.229, 0.225, 0.221 |
+| Release 0.4.0, no lag | 20.4 | 26.1, 21.3, 20.7, 19.5, 19.5 | 0.2303, 0.226, 0.224, 0.223, 0.227 |
+| Release 0.4.0, moving lag | Not reached | 26.8, 28.0, 32.3, 23.8, 22.6 | 0.229, 0.232, 0.231, 0.233, 0.237 |
+
+The run of 41.8 s had a gap of 3 s between steps. The host withheld 93 processor-seconds during that seed, against at most 59 during the others.

@@ -148,6 +148,17 @@ a few more seeds than its row counts.
 A seed takes about 0.8 processor seconds. The profile is flat: no function has over 4% of the time. The same 12 seeds took 10.3 s on CPython 3.11 without
 profile-guided optimization, 9.2 s with it, and 9.0 s on 3.14, with equal statistics (one run each, on a busy machine).
 
+### Seeds at 90424676
+
+Of 5,400 seeds from 7,000,000 on, 600 of them with rollbacks and 600 with forks, 5 failed. None lost or repeated a saved step.
+
+| Seed | Cause |
+|---|---|
+| 7000810, 7004110 | A slow leader's term passes through a standby (696). |
+| 7005322 | A healthy leader with noisy passes measures 3.3 times slower, and hands over (697). |
+| 7000383 | 85 passes for 82 batches after a slow leader's handover, as in seed 806559 (698). |
+| 7003749 | The checker refused a lost branch (1361). |
+
 ## Routing tables, windows, provisional gradients and lending
 
 Commit 480e38d passed 20,000 seeds and still stalled for ever on a hung pass and on a partly partitioned leader. The
