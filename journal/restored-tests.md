@@ -335,3 +335,17 @@ A model that wrote none of them reviewed the test lines of the fixes of bugs 990
 | 721, now in `simulation/test_stalls.py` | As strict. The scenario and the condition are the same, and it fails before the fix. |
 | 990, now in `simulation/test_packet_loss.py` | Stricter in its assertions: the same loss, times and bound, in six cases, and no copy may stay on the machine. But the test itself now feeds the detector, with one packet a message; the old test, unchanged, still fails. **No test covers the lines of `Driver` that pass the verdicts of 990 and 852 on.** Runs with real packet loss showed that of 990. |
 | `unit/test_black_hole.py` | As strict. An attribute and a parameter were renamed. |
+
+A model that wrote none of them reviewed the remaining changed lines of the tests and the audit since 90424676. It ran the tests of 1380, 583, 1110 and 345, and only read the rest.
+
+| Test | Verdict |
+|---|---|
+| `test_stages_without_input_name_the_stage_that_is_cut_off` (1380) | Stricter. The state `waiting` and the limit `input` broke `--json`. The same stages must now have `is_awaiting_input` and print `waiting`, with the same reason, once. The JSON `state` is asserted for stage 1 only, and the other three in the text. |
+| The `xfail` of bug 583 | Stricter: the same bound and seeds 6 to 11, a strict mark, and a new first case with staggered reconnections. That case fails with 759 passes against 702, so the other seeds run only once it passes. |
+| `test_stop_after_a_restore_of_etcd_outlasts_the_resume_that_a_machine_restores` (1241, 1461) | Stricter. `restarts_etcd=False` is the old test, and the new case has the same assertions. |
+| `SoleHolder.restart` | As strict. `options` is empty for the earlier callers. |
+| `known_bugs/test_scheduler_replay.py` | As strict as the original about the rate: it equals its formula exactly at step 10,100, without a second replay as the reference. At step 100 it is only compared with a whole replay. A wrong rate raises `AssertionError`, which the mark does not accept. |
+| The tests of bugs 1300, 1480 and 1500 to 1503 | Stricter: only additions, apart from imports. |
+| `test_edited_schedulers.py` (345) | Stricter. The file is new since de1dd7b2, and its later changes add cases and edit only the docstring and an import. |
+| The `xfail` of bug 1190 with a full branch log | Stricter. It uses the product's `LOGGED_BRANCH_COUNT` instead of a patched one, with the same condition. |
+| `audit/tags.py`, `audit/record_export.py` | As strict for terms below 2^32. Above, they use the low 32 bits, which is all that a tag holds. **The audit assumes that those rise within a history**, as `select_epoch` ensures; unlike `promises/lineage.py`, it does not check that. |
