@@ -182,6 +182,32 @@ def test_each_form_of_write_bounds_the_passes(hook):
     assert (magnitudes <= BOUNDS).all() and (magnitudes == BOUNDS).any()
 
 
+def test_post_hook_of_a_compiled_step_bounds_the_passes():
+    """Bug 1560."""
+
+    def create_optimizer(parameters, learning_rate):
+        @torch.no_grad()
+        def clamp_weight(*_):
+            parameters["0.weight"].clamp_(-BOUNDS, BOUNDS)
+
+        optimizer = torch.optim.AdamW(parameters.values(), learning_rate)
+        optimizer.register_step_post_hook(clamp_weight)
+        optimizer.step = torch.compile(optimizer.step, backend="eager")
+        return optimizer
+
+    def build_pipeline():
+        layer = create_layer()
+        layer.register_forward_pre_hook(lambda module, _: pass_weights.append(module.weight.detach().clone()))
+        return Pipeline([layer], create_optimizer=create_optimizer, verify_passes=False, owns_learning_rate=True)
+
+    pass_weights = []
+    chain = Chain(build_pipeline, wire_dtype="bfloat16")
+    pass_weights.clear()
+    chain.train_steps(range(60))
+    magnitudes = torch.stack(pass_weights).abs()
+    assert (magnitudes <= BOUNDS).all() and (magnitudes == BOUNDS).any()
+
+
 def test_new_leader_keeps_the_bounds_of_an_earlier_write_through_numpy():
     def clip_once(weight, step):
         if step == 10:

@@ -64,3 +64,33 @@ def test_resume_keeps_the_file_that_a_hook_has_saved(tmp_path):
 def test_checks_of_a_new_job_do_not_run_the_later_action_of_a_hook(tmp_path):
     create_saving_model(tmp_path)
     assert not (tmp_path / "weights.pt").exists()
+
+
+def create_pruned_model(settings, log_step):
+    """Each call of its factory draws other masks, which are saved. `log_step` gets a counter and `settings`."""
+
+    def create_optimizer(parameters, learning_rate, stateful):
+        def apply_masks(*_):
+            for name, parameter in parameters.items():
+                parameter.data.mul_(masks[name])
+            log_step(counts, values)
+
+        stateful["masks"] = masks = {name: torch.rand_like(item) > 0.5 for name, item in parameters.items()}
+        optimizer, counts, values = torch.optim.SGD(parameters.values(), learning_rate), {"step": 0}, dict(settings)
+        optimizer.register_step_post_hook(apply_masks)
+        return optimizer
+
+    return create_model(lambda: Pipeline([nn.Linear(FEATURE_COUNT, CLASS_COUNT)], create_optimizer=create_optimizer))
+
+
+def test_unsaved_counter_without_an_effect_is_accepted_beside_drawn_masks():
+    """Bug 1561."""
+    model = create_pruned_model({}, lambda counts, _: counts.update(step=counts["step"] + 1))
+    assert model.create_optimizer(0, None) is not None
+
+
+def test_new_leader_with_another_start_time_accepts_a_hook_with_drawn_masks():
+    """Bug 1562."""
+    model = create_pruned_model(settings := {"start_time": 1.0}, lambda *_: None)
+    settings["start_time"] = 2.0
+    assert reopen_model(model, model.profile, is_validated=True).create_optimizer(0, None) is not None

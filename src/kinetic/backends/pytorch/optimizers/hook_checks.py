@@ -69,7 +69,11 @@ def list_effective_counters(create_updater: UpdaterFactory, weights: Array, incr
         return updater, find_hook_variables(updater)
 
     def run_steps(values: Sequence[Counts], *, is_advanced: bool) -> tuple[Array, list[float]]:
-        (updater, variables), rates = start_updater(), []
+        (updater, _), rates = start_updater(), []
+        # Each call of the factory may draw other values of the saved state, such as a pruning mask.
+        weights[:] = saved_weights
+        updater.load_state({name: item.copy() for name, item in state.items()})
+        variables = find_hook_variables(updater)
         with advance_counts(variables, unsaved, 0):
             for step, counts in enumerate(values, _FIRST_STEP):
                 for key, count in counts.items() if is_advanced else ():
@@ -80,14 +84,15 @@ def list_effective_counters(create_updater: UpdaterFactory, weights: Array, incr
 
     with suppress(Exception):  # A later value may be invalid, as an index is.
         updater, variables = start_updater()
-        counts, state = read_hook_counts(variables), updater.dump_state()
+        counts, saved_weights = read_hook_counts(variables), weights.copy()
+        state = {name: item.copy() for name, item in updater.dump_state().items()}
         increments = {key: increment for key, increment in increments.items() if key in counts}
         with advance_counts(variables, increments, 1):
             updater.load_state(state)
             unsaved = list_increments(counts, read_hook_counts(find_hook_variables(updater)))
         if unsaved := {key: increments[key] for key in unsaved.keys() & increments.keys()}:
             values = _select_counts(variables, counts, unsaved, math.ceil(updater.job_steps))
-            del updater, variables, state
+            del updater, variables
             expected, expected_rates = run_steps(values, is_advanced=False)
             actual, rates = run_steps(values, is_advanced=True)
             if rates != expected_rates or not np.allclose(actual, expected, rtol=1e-5, atol=1e-7):
@@ -151,7 +156,10 @@ def record_hooks(create_updater: UpdaterFactory, size: int) -> HookRecord | None
         checksums = [item for item in checksums if item in repeated]
         del first, first_tensors, second
         fingerprints, later = _measure_steps(create_updater, size), create_empty_updater()
-        if set(checksums) <= set(list_hook_checksums(later)) and first_lengths == _list_lengths(later):
+        if not set(checksums) <= set(list_hook_checksums(later)) or first_lengths != _list_lengths(later):
+            return None
+        del later
+        if np.allclose(fingerprints, _measure_steps(create_updater, size), rtol=1e-4):  # The factory may draw a mask.
             return HookRecord(checksums[:_CHECKSUM_COUNT_MAX], fingerprints)
     return None
 

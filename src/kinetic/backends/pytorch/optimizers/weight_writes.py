@@ -39,7 +39,9 @@ class WeightWriteDetector(TorchDispatchMode):  # type: ignore[no-untyped-call]
     def observe_hooks(self, optimizer: Optimizer) -> Iterator[None]:
         hooks = get_step_post_hooks(optimizer)
         originals = {} if self.has_write else dict(hooks)
-        hooks.update({key: partial(self._call_hook, hook) for key, hook in originals.items()})
+        # `set_stance` raises inside a compiled `step`.
+        call_hook = torch.compiler.disable(self._call_hook)  # type: ignore[no-untyped-call]
+        hooks.update({key: partial(call_hook, hook) for key, hook in originals.items()})
         try:
             yield
         finally:
