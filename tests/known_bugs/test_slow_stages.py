@@ -102,3 +102,8 @@ def test_seed_without_a_failure_passes_its_checkers(seed, symptom):
     except Violation as violation:
         check_promise(symptom not in str(violation), str(violation))
         raise
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="bug 1580: a leader queues too many sums after link resets")
+def test_leader_queues_a_bounded_number_of_sums_after_repeated_link_resets():
+    assert run_seed(7203874)["runs with faults"] == 1
