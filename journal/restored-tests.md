@@ -252,7 +252,7 @@ A model that wrote none of them reviewed the tests that the fixes of bugs 600, 1
 A model that did not write it checked the change to `test_three_hosts_take_turns_with_the_steps_of_a_slow_stage_whose_step_is_one_batch`, which keeps its bound of 0.84 and its count of hosts, and measures 10 and 20 s instead of 3 and 5.
 The old test was wrong, since one step moved its ratio by 0.008 and four consecutive intervals of 5 s give 0.855, 0.839, 0.839 and 0.855, on both sides of the bound.
 The new one is as strict for the lasting rate (0.847, against 0.730 with `_ALTERNATING_COUNT = 1`, which leaves two hosts), and although a loss in the first 5 s alone now weighs a quarter as much, one of 4 steps still fails it.
-A second reviewer found it weaker, since a slower takeover could pass, so it now also requires 0.84 in the first 5 s. The old test required more than 0.84 there, which is one step more.
+A second reviewer found it weaker, since a slower takeover could pass, so a bound of 0.84 on the first 5 s was added. That failed by one step after the fix of bug 1440, and is now the `xfail` test of [bug 1581](bugs/1581-takeover-one-step-short.md), beside the old test's conditions.
 A third reviewer ran both forms. The new one is **weaker** by that step in the first 5 s (105 instead of 106), and stricter in bounding 20 s. The old one fails on today's source, at exactly 0.840 of its baseline of 25.0.
 The new one has 0.855 and 0.847 of its baseline of 24.8. It rests on that baseline, whose rounding error is a third as large: against 25.0, the old schedule's 20 s give 0.838.
 

@@ -159,6 +159,11 @@ Of 5,400 seeds from 7,000,000 on, 600 of them with rollbacks and 600 with forks,
 | 7000383 | 85 passes for 82 batches after a slow leader's handover, as in seed 806559 (698). |
 | 7003749 | The checker refused a lost branch (1361). |
 
+### Seeds at 90d1e309
+
+Of 20,000 seeds from 7,200,000 on, 3,000 of them with rollbacks and 3,000 with forks, 4 failed. None lost or repeated a saved step.
+Seed 7203874 is bug 1580. 7205096 and 7208238 reached term 3 without a failure, as in bug 696, and 7213897 ran 99 passes for 96 batches, as in bug 698; those three were not traced.
+
 ## Routing tables, windows, provisional gradients and lending
 
 Commit 480e38d passed 20,000 seeds and still stalled for ever on a hung pass and on a partly partitioned leader. The
